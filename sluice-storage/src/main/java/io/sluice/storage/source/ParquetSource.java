@@ -3,17 +3,22 @@ package io.sluice.storage.source;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.storage.parquet.ColumnChunk;
 import io.sluice.storage.parquet.ColumnCursor;
 import io.sluice.storage.parquet.ColumnReader;
+import io.sluice.storage.parquet.ParquetField;
 import io.sluice.storage.parquet.ParquetFile;
 import io.sluice.storage.parquet.ParquetFooter;
 import io.sluice.storage.source.BoundRanges.BoundFile;
 import io.sluice.storage.source.BoundRanges.BoundRowGroup;
+import io.sluice.storage.store.FetchedRanges;
 import io.sluice.storage.store.MemoryBudget;
 import io.sluice.storage.store.ObjectStore;
 import io.sluice.storage.store.ReadAhead;
+import io.sluice.storage.store.ReadableObject;
 import io.sluice.storage.store.ScopedBudget;
 import io.sluice.storage.store.StoredObject;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -109,7 +114,31 @@ final class ParquetSource implements SourceData {
 
   @Override
   public SourceReader createReader(MemoryBudget budget) {
-    return new Reader(budget);
+    return new Reader(budget, null);
+  }
+
+  @Override
+  public SourceReader createReader(MemoryBudget budget, FetchedRanges fetched) {
+    return new Reader(budget, fetched);
+  }
+
+  @Override
+  public List<FetchedRanges.Range> locateRowGroups(int start, int end) {
+    List<FetchedRanges.Range> located = new ArrayList<>();
+    for (BoundRowGroup bound : ranges.rowGroups().subList(start, end)) {
+      StoredObject object = bound.file().range().object();
+      for (ColumnBinding binding : bound.file().bindings()) {
+        for (ParquetField.Primitive leaf : binding.listLeaves()) {
+          ColumnChunk chunk = bound.rowGroup().chunks()[leaf.leafIndex()];
+          // The reader of a chunk that lies outside its file reports that.
+          if (chunk.offset() >= 0 && chunk.length() <= object.size() - chunk.offset()) {
+            located.add(
+                new FetchedRanges.Range(object, chunk.offset(), chunk.offset() + chunk.length()));
+          }
+        }
+      }
+    }
+    return located;
   }
 
   static ParquetFooter readFooter(FileBinder binder, RowGroupRange range, FooterCache footers) {
@@ -131,12 +160,14 @@ final class ParquetSource implements SourceData {
   private final class Reader implements SourceReader {
     private final ScopedBudget fileBudget;
     private final ReadAhead readAhead;
+    private final @Nullable FetchedRanges fetched;
     private final Map<Integer, ColumnReader> readers = new HashMap<>();
     private @Nullable BoundFile boundFile;
     private @Nullable ParquetFile file;
     private boolean retainsReads;
 
-    Reader(MemoryBudget budget) {
+    Reader(MemoryBudget budget, @Nullable FetchedRanges fetched) {
+      this.fetched = fetched;
       this.fileBudget = new ScopedBudget(budget);
       this.readAhead = new ReadAhead(store, budget);
     }
@@ -220,7 +251,8 @@ final class ParquetSource implements SourceData {
         closeFile();
         StoredObject object = expectedFile.range().object();
         boundFile = expectedFile;
-        file = new ParquetFile(object, readAhead.openObject(object));
+        ReadableObject input = readAhead.openObject(object);
+        file = new ParquetFile(object, fetched == null ? input : fetched.wrapObject(object, input));
       }
       return file;
     }

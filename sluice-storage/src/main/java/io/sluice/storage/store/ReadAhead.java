@@ -220,7 +220,9 @@ public final class ReadAhead {
   }
 
   private Request startRequest(Range range) {
-    Function<Range, byte[]> fetcher = ReadProgress.bindCurrent(this::fetchRange);
+    Function<Range, byte[]> fetcher =
+        ReadProgress.bindCurrent(
+            (Range each) -> fetchBytes(store, each.object(), each.position(), each.length()));
     FutureTask<byte[]> content =
         new FutureTask<>(ReadCancellation.inheritCancellation(() -> fetcher.apply(range)));
     LongQueryIo.startRequest(content);
@@ -251,16 +253,20 @@ public final class ReadAhead {
   }
 
   private static byte[] awaitContent(Request request) {
+    return awaitContent(request.range().object(), request.content());
+  }
+
+  static byte[] awaitContent(StoredObject object, FutureTask<byte[]> request) {
     BlockingCalls.checkMonitors();
     try {
-      byte[] content = request.content().get();
+      byte[] content = request.get();
       ReadProgress.recordOperation();
       return content;
     } catch (ExecutionException failure) {
       throw QueryException.wrapFailure(requireNonNull(failure.getCause()));
     } catch (InterruptedException failure) {
       Thread.currentThread().interrupt();
-      throw ObjectStore.createIoError(request.range().object().location(), failure);
+      throw ObjectStore.createIoError(object.location(), failure);
     }
   }
 
@@ -271,10 +277,10 @@ public final class ReadAhead {
     return request;
   }
 
-  private byte[] fetchRange(Range range) {
-    byte[] content = new byte[range.length()];
-    try (ReadableObject input = store.openObject(range.object())) {
-      input.readFully(range.position(), content, 0, content.length);
+  static byte[] fetchBytes(ObjectStore store, StoredObject object, long position, int length) {
+    byte[] content = new byte[length];
+    try (ReadableObject input = store.openObject(object)) {
+      input.readFully(position, content, 0, length);
     }
     return content;
   }

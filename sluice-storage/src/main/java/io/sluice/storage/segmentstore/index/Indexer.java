@@ -5,6 +5,7 @@ import io.sluice.columnar.Value;
 import io.sluice.columnar.VectorHasher;
 import io.sluice.columnar.wire.WirePrimitives;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.storage.segment.Interval;
 import io.sluice.storage.segment.RunEncoder;
 import io.sluice.storage.segmentstore.format.ObjectWriter;
 import io.sluice.storage.segmentstore.format.PartitionId;
@@ -156,26 +157,46 @@ public final class Indexer {
       this.firstPartId = firstPartId;
       this.maxMemoryBytes = maxMemoryBytes;
       this.budget = budget;
+      // The scratch memory peaks while the rows are sorted, before any column is encoded.
+      long encodedBytes = (long) ENCODED_BYTES_PER_VALUE * reader.listColumns().size();
       this.fixedRowBytes =
-          ObjectBuilder.SCRATCH_BYTES_PER_ROW
-              + (long) ENCODED_BYTES_PER_VALUE * reader.listColumns().size();
+          (long) reader.estimateFetchedBytes()
+              + Math.max(
+                  ObjectBuilder.SCRATCH_BYTES_PER_ROW,
+                  ObjectBuilder.SCRATCH_BYTES_PER_ROW / 2 + encodedBytes);
     }
 
     List<Section> writePieces() {
       int rowCount = reader.getIndex().getRowCount();
       int plannedRowCount = planPieceRows();
       List<Section> sections = new ArrayList<>();
-      for (int start = 0, maxRowCount = plannedRowCount; start < rowCount; ) {
-        int end = choosePieceEnd(start, maxRowCount);
-        try {
-          sections.addAll(writePiece(start, end));
-          start = end;
+      int maxRowCount = plannedRowCount;
+      for (Interval piece = openPiece(0, maxRowCount); piece.start() < rowCount; ) {
+        ObjectWriter object = new ObjectWriter(objectIds.getAsLong());
+        try (ObjectBuilder builder =
+            new ObjectBuilder(selectInput(piece), Indexer::addColumn, budget)) {
+          sections.addAll(
+              builder.buildSections(
+                  this::routeTenant, chooseTablePartition(piece), MAX_SECTION_ROW_COUNT, object));
           maxRowCount = Math.min(plannedRowCount, maxRowCount + Math.ceilDiv(maxRowCount, 4));
+          // The next piece arrives while this one is written.
+          piece = openPiece(piece.end(), maxRowCount);
+          object.writeObject(store);
         } catch (PartReader.OversizedPieceException exception) {
           maxRowCount = Math.max(1, exception.rowCount / 2);
+          piece = openPiece(piece.start(), maxRowCount);
         }
       }
       return sections;
+    }
+
+    /** Chooses the piece that begins at {@code start}, and starts to fetch it. */
+    private Interval openPiece(int start, int maxRowCount) {
+      int end = choosePieceEnd(start, maxRowCount);
+      if (start < end) {
+        reader.fetchRows(start, end, maxMemoryBytes / 2);
+      }
+      return new Interval(start, end);
     }
 
     private int planPieceRows() {
@@ -207,22 +228,17 @@ public final class Indexer {
           : end;
     }
 
-    private List<Section> writePiece(int start, int end) {
+    private RowInput selectInput(Interval piece) {
       // Footers understate strings that are decoded from prefixes or nested values.
       long stringMemoryBytes =
-          Math.max(maxMemoryBytes / 2, maxMemoryBytes - fixedRowBytes * (end - start));
-      RowInput input =
-          reader.selectPiece(start, end, stringMemoryBytes / (COPIES_PER_DECODED_STRING - 1));
-      PartitionId tablePartition =
-          tablePartitions.get(
-              Math.floorMod(VectorHasher.hashWords(firstPartId, start), tablePartitions.size()));
-      ObjectWriter object = new ObjectWriter(objectIds.getAsLong());
-      try (ObjectBuilder builder = new ObjectBuilder(input, Indexer::addColumn, budget)) {
-        List<Section> sections =
-            builder.buildSections(this::routeTenant, tablePartition, MAX_SECTION_ROW_COUNT, object);
-        object.writeObject(store);
-        return sections;
-      }
+          Math.max(maxMemoryBytes / 2, maxMemoryBytes - fixedRowBytes * piece.getLength());
+      return reader.selectPiece(
+          piece.start(), piece.end(), stringMemoryBytes / (COPIES_PER_DECODED_STRING - 1));
+    }
+
+    private PartitionId chooseTablePartition(Interval piece) {
+      long hash = VectorHasher.hashWords(firstPartId, piece.start());
+      return tablePartitions.get(Math.floorMod(hash, tablePartitions.size()));
     }
 
     private RowLayout.Route routeTenant(Value tenant) {

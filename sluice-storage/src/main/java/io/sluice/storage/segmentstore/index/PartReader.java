@@ -6,6 +6,7 @@ import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.storage.parquet.ColumnCursor;
 import io.sluice.storage.segment.ColumnRows;
+import io.sluice.storage.segment.Interval;
 import io.sluice.storage.segment.RowOrder;
 import io.sluice.storage.segmentstore.manifest.ColumnSet;
 import io.sluice.storage.segmentstore.manifest.IndexedPart;
@@ -18,6 +19,7 @@ import io.sluice.storage.source.SourceData;
 import io.sluice.storage.source.SourceReader;
 import io.sluice.storage.source.TableDefinition;
 import io.sluice.storage.store.CatalogReads;
+import io.sluice.storage.store.FetchedRanges;
 import io.sluice.storage.store.MemoryBudget;
 import io.sluice.storage.store.ScopedBudget;
 import java.util.ArrayList;
@@ -47,6 +49,11 @@ final class PartReader implements AutoCloseable {
   private final SourceData data;
   private final RowGroupIndex index;
   private final ScopedBudget budget;
+
+  private final FetchedRanges fetched;
+
+  /** The row groups that {@link #fetched} has. */
+  private Interval fetchedGroups = new Interval(0, 0);
 
   /** The first row of each part, and then the row count. */
   private final int[] firstRows;
@@ -95,6 +102,7 @@ final class PartReader implements AutoCloseable {
     }
     this.index = data.getIndex();
     this.budget = new ScopedBudget(budget);
+    this.fetched = new FetchedRanges(footers.getStore(), this.budget);
     this.firstRows = new int[parts.size() + 1];
     for (int part = 0; part < parts.size(); part++) {
       firstRows[part + 1] = Math.addExact(firstRows[part], parts.get(part).rowCount());
@@ -116,6 +124,30 @@ final class PartReader implements AutoCloseable {
     return columns.get(columnIndex).type().getLayout() == Layout.BYTES
         ? (double) index.getSummary(columnIndex).byteCount() / index.getRowCount()
         : 0;
+  }
+
+  /** Returns the bytes of the files that {@link #fetchRows} holds for a row, on average. */
+  double estimateFetchedBytes() {
+    return data.isRemote()
+        ? (double) countBytes(data.locateRowGroups(0, index.getRowGroupCount()))
+            / index.getRowCount()
+        : 0;
+  }
+
+  /**
+   * Starts to fetch the row groups of the rows {@code [start, end)} instead of the previous ones,
+   * if the files are remote and they have at most {@code maxBytes}. Each column of larger ones is
+   * read by itself.
+   */
+  void fetchRows(int start, int end, long maxBytes) {
+    Interval groups = new Interval(index.findRowGroup(start), index.findRowGroup(end - 1) + 1);
+    if (data.isRemote()
+        && (groups.start() < fetchedGroups.start() || groups.end() > fetchedGroups.end())) {
+      List<FetchedRanges.Range> ranges = data.locateRowGroups(groups.start(), groups.end());
+      boolean fits = countBytes(ranges) <= maxBytes;
+      fetched.replaceRanges(fits ? ranges : List.of());
+      fetchedGroups = fits ? groups : new Interval(0, 0);
+    }
   }
 
   /** Describes the parts, once all their rows have been read. */
@@ -179,6 +211,7 @@ final class PartReader implements AutoCloseable {
   @Override
   public void close() {
     cursors.values().forEach(Cursor::close);
+    fetched.close();
     budget.close();
   }
 
@@ -214,6 +247,10 @@ final class PartReader implements AutoCloseable {
       cursors.remove(columnIndex);
       cursor.close();
     }
+  }
+
+  private static long countBytes(List<FetchedRanges.Range> ranges) {
+    return ranges.stream().mapToLong(range -> range.end() - range.start()).sum();
   }
 
   private int findPart(int row) {
@@ -261,7 +298,7 @@ final class PartReader implements AutoCloseable {
   private final class Cursor implements AutoCloseable {
     private final int columnIndex;
     private final ScopedBudget buffers = new ScopedBudget(budget);
-    private final SourceReader reader = data.createReader(buffers);
+    private final SourceReader reader = data.createReader(buffers, fetched);
     private @Nullable ColumnCursor rowGroupCursor;
 
     /** The position of {@link #rowGroupCursor}, and the end of its row group. */
@@ -279,6 +316,7 @@ final class PartReader implements AutoCloseable {
       if (isInRowGroup(start)) {
         rowGroups.clear(index.findRowGroup(start));
       }
+      rowGroups.clear(fetchedGroups.start(), fetchedGroups.end());
       reader.announceReads(rowGroups, columnIndex);
     }
 

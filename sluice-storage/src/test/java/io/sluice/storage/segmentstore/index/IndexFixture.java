@@ -34,6 +34,7 @@ import io.sluice.storage.source.FilePart;
 import io.sluice.storage.source.FooterCache;
 import io.sluice.storage.source.Shard;
 import io.sluice.storage.store.MemoryBudget;
+import io.sluice.storage.store.ObjectStore;
 import io.sluice.storage.store.RoutingObjectStore;
 import io.sluice.storage.store.S3Config;
 import io.sluice.storage.store.UnlimitedBudget;
@@ -60,6 +61,7 @@ abstract class IndexFixture extends CatalogFixture {
   final Map<PartitionId, PartitionManifest> partitionManifests = new HashMap<>();
   PartitionMap map = PartitionMap.UNDIVIDED;
   long maxMemoryBytes = 256 << 20;
+  @Nullable RemoteFiles remoteFiles;
 
   static final class PeakBudget implements MemoryBudget {
     long reservedBytes;
@@ -128,9 +130,12 @@ abstract class IndexFixture extends CatalogFixture {
 
   FooterCache createFooterCache() {
     return new FooterCache(
-        new RoutingObjectStore(
-            List.of(directory.toString()), new S3Config(null, null, false, null)),
-        worker.getPool());
+        remoteFiles == null ? createLocalFiles() : remoteFiles, worker.getPool());
+  }
+
+  ObjectStore createLocalFiles() {
+    return new RoutingObjectStore(
+        List.of(directory.toString()), new S3Config(null, null, false, null));
   }
 
   static IndexedTable describeTable(CatalogSnapshot catalog, String name) {

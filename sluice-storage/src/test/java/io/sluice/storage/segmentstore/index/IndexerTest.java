@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class IndexerTest extends IndexFixture {
@@ -128,6 +129,29 @@ class IndexerTest extends IndexFixture {
 
     // The column has 67 MB. The excess is the Parquet decoder's buffers.
     assertThat(budget.peakBytes).isLessThan(2 * maxMemoryBytes);
+    assertStoredRows(table, "t/*");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"8192, 16", "122880, 40"})
+  void readsRemoteFilesOnceAndInFewRequests(int rowGroupSize, int maxRequestCount)
+      throws Exception {
+    Path file =
+        files.writeFile(
+            "t/a.parquet",
+            "SELECT i % 2 AS tenant_id, i, hash(i) >> 2 AS a, hash(i, 1) >> 2 AS b, md5(i::TEXT) AS c"
+                + " FROM range(122880) t(i)",
+            "ROW_GROUP_SIZE " + rowGroupSize);
+    CatalogSnapshot catalog = openCatalog().getSnapshot();
+    IndexedTable table = describeTable(catalog, "t");
+    remoteFiles = new RemoteFiles(createLocalFiles());
+    maxMemoryBytes = 8 << 20;
+
+    indexParts(table, listParts(catalog, "t"));
+
+    assertThat(store.objects).hasSizeGreaterThan(3);
+    assertThat(remoteFiles.requestCount()).hasValueLessThanOrEqualTo(maxRequestCount);
+    assertThat(remoteFiles.byteCount()).hasValueLessThan(Files.size(file) * 21 / 20);
     assertStoredRows(table, "t/*");
   }
 
