@@ -1,5 +1,6 @@
 package io.sluice.columnar;
 
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,9 @@ public record Column(
     @Nullable NestedType nestedType,
     @Nullable PostgresType catalogType,
     @Nullable ColumnPath path) {
+  private static final Pattern IDENTIFIER_NAME =
+      Pattern.compile("(?i:(.*_)?(id|key))|.*[a-z]I[dD]");
+
   public Column(
       String name,
       DataType type,
@@ -46,6 +50,11 @@ public record Column(
 
   public static Column createDerived(String name, DataType type, ColumnPath path) {
     return new Column(name, type, null, null, path);
+  }
+
+  /** Returns whether {@code columnName} ends in the word "id" or "key". */
+  public static boolean isIdentifierName(String columnName) {
+    return IDENTIFIER_NAME.matcher(columnName).matches();
   }
 
   /** Returns the table's column that this one is, or is derived from. */

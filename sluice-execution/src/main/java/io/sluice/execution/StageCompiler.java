@@ -4,6 +4,10 @@ import io.sluice.execution.aggregate.MergingAggregation;
 import io.sluice.execution.aggregate.TopGroupFilter;
 import io.sluice.execution.candidate.CandidateFilter;
 import io.sluice.execution.candidate.CandidateSearch;
+import io.sluice.execution.candidate.CandidateSelection;
+import io.sluice.execution.candidate.KeyFingerprints;
+import io.sluice.execution.candidate.RepeatedKeys;
+import io.sluice.execution.candidate.UniqueStates;
 import io.sluice.execution.exchange.ExchangePlan;
 import io.sluice.execution.join.JoinFactory;
 import io.sluice.execution.operator.BatchListSource;
@@ -126,7 +130,11 @@ public final class StageCompiler {
           throw new IllegalStateException("RecursionRead outside the step of a recursion");
       case PlanNode.SpoolRead read -> context -> new SpoolReader(context, read);
       case PlanNode.CandidateSearch search -> CandidateSearch.createFactory(search);
-      case PlanNode.CandidateFilter filter -> CandidateFilter.createFactory(filter);
+      case PlanNode.CandidateSelection selection -> CandidateSelection.createFactory(selection);
+      case PlanNode.KeyFingerprints spool -> context -> new KeyFingerprints(spool, context);
+      case PlanNode.RepeatedKeys _ -> RepeatedKeys::new;
+      case PlanNode.CandidateFilter filter -> context -> new CandidateFilter(filter, context);
+      case PlanNode.UniqueStates states -> context -> new UniqueStates(states, context);
       case PlanNode.Aggregate aggregate -> compileAggregate(aggregate);
 
       case PlanNode.Join join ->

@@ -305,36 +305,80 @@ public sealed interface PlanNode {
   }
 
   /**
-   * Stores partial states in a spool, with the bucket of each key as a further column. Returns the
-   * buckets that may have a group of a top-N, as the indexes and bits of the words of a bitmap.
-   *
-   * @param stateIndexes the state columns of the descending first sort key: a count, or the value
-   *     count, lowest word and carries of an exact sum
+   * Stores partial states, whose first {@code keyCount} columns are their keys, in a spool. A
+   * further column has the bucket of each key: the highest bits of its hash.
    */
-  record CandidateSearch(
-      PlanNode input,
-      int spoolId,
-      int keyCount,
-      List<Integer> stateIndexes,
-      boolean nullsFirst,
-      @Nullable Expression offset,
-      Expression limit)
-      implements Unary {
-    @Override
-    public List<DataType> getOutputTypes() {
-      return List.of(DataType.BIGINT, DataType.BIGINT);
-    }
+  sealed interface StateSpool extends Unary {
+    int spoolId();
 
-    public List<DataType> getSpoolTypes() {
-      return concatenateTypes(input.getOutputTypes(), List.of(DataType.BIGINT));
+    int keyCount();
+
+    int getBucketBits();
+
+    default List<DataType> getSpoolTypes() {
+      return concatenateTypes(input().getOutputTypes(), List.of(DataType.BIGINT));
     }
   }
 
   /**
-   * Returns the spooled {@code states} of a {@link CandidateSearch} whose bucket is among its
-   * broadcast {@code candidates}, without that column.
+   * Returns a summary of its states for a {@link CandidateSelection}: keys, buckets and amounts.
    */
-  record CandidateFilter(SpoolRead states, ExchangeSource candidates) implements PlanNode {
+  record CandidateSearch(PlanNode input, int spoolId, int keyCount, Ranking ranking)
+      implements StateSpool {
+    public static final int BUCKET_BITS = 15;
+
+    @Override
+    public int getBucketBits() {
+      return BUCKET_BITS;
+    }
+
+    @Override
+    public List<DataType> getOutputTypes() {
+      return concatenateTypes(
+          input.getOutputTypes().subList(0, keyCount), List.of(DataType.BIGINT, DataType.BIGINT));
+    }
+  }
+
+  /** Reads the summaries of all partitions, and returns the buckets that may have a top group. */
+  record CandidateSelection(PlanNode input, Ranking ranking) implements Unary {
+    @Override
+    public List<DataType> getOutputTypes() {
+      return List.of(DataType.BIGINT);
+    }
+  }
+
+  /** Returns a fingerprint of the key of each state, whose highest bits are its bucket. */
+  record KeyFingerprints(PlanNode input, int spoolId, int keyCount) implements StateSpool {
+    public static final int BUCKET_BITS = 22;
+
+    @Override
+    public int getBucketBits() {
+      return BUCKET_BITS;
+    }
+
+    @Override
+    public List<DataType> getOutputTypes() {
+      return List.of(DataType.BIGINT);
+    }
+  }
+
+  /**
+   * Reads fingerprints that are partitioned by value, and returns the buckets of those that repeat.
+   */
+  record RepeatedKeys(PlanNode input) implements Unary {
+    @Override
+    public List<DataType> getOutputTypes() {
+      return List.of(DataType.BIGINT);
+    }
+  }
+
+  /**
+   * Returns the {@code states} of a {@link StateSpool} whose bucket is among the broadcast {@code
+   * candidates}, without that column. It ends a stage with a hash exchange, which brings equal keys
+   * together, but not always in the partition of their hash.
+   */
+  record CandidateFilter(SpoolRead states, ExchangeSource candidates, int bucketBits)
+      implements PlanNode {
     @Override
     public List<PlanNode> getInputs() {
       return List.of(states, candidates);
@@ -343,6 +387,17 @@ public sealed interface PlanNode {
     @Override
     public List<DataType> getOutputTypes() {
       return states.types().subList(0, states.types().size() - 1);
+    }
+  }
+
+  /**
+   * Returns the states of {@link KeyFingerprints} that their {@link CandidateFilter} has not. Its
+   * stage first reads the exchange of that filter.
+   */
+  record UniqueStates(SpoolRead input) implements Unary {
+    @Override
+    public List<DataType> getOutputTypes() {
+      return input.types().subList(0, input.types().size() - 1);
     }
   }
 

@@ -54,7 +54,7 @@ public final class PlanValidator {
       case PlanNode.ExchangeSource source -> validateExchange(stage, source, isBroadcastBuild);
       case PlanNode.ValuesList _, PlanNode.VirtualScan _ ->
           checkRule(!stage.parallel(), stage, "would repeat constant rows in each partition");
-      case PlanNode.SpoolRead _, PlanNode.SpoolWrite _, PlanNode.CandidateSearch _ -> {
+      case PlanNode.SpoolRead _, PlanNode.SpoolWrite _, PlanNode.StateSpool _ -> {
         checkRule(
             stage.parallel() || plan.stages().size() == 1,
             stage,
@@ -62,6 +62,12 @@ public final class PlanValidator {
         node.getInputs().forEach(input -> validateNode(stage, input, false));
       }
       case PlanNode.CandidateFilter filter -> {
+        checkRule(
+            filter.equals(stage.root())
+                && stage.output() instanceof Distribution.Hash hash
+                && !hash.isLocal(),
+            stage,
+            "has a candidate filter that no hash exchange among all workers follows");
         validateNode(stage, filter.states(), false);
         validateNode(stage, filter.candidates(), true);
       }
@@ -69,7 +75,7 @@ public final class PlanValidator {
         PlanNode top =
             switch (stage.root()) {
               case PlanNode.Expand expand -> expand.input();
-              case PlanNode.CandidateSearch search -> search.input();
+              case PlanNode.StateSpool spool -> spool.input();
               default -> stage.root();
             };
         checkRule(

@@ -45,7 +45,7 @@ public record Stage(int id, PlanNode root, boolean parallel, Distribution output
   private static boolean collectDrivingScans(PlanNode node, List<PlanNode.Scan> scans) {
     return switch (node) {
       case PlanNode.Scan scan -> scans.add(scan);
-      case PlanNode.Leaf _, PlanNode.SpoolWrite _, PlanNode.CandidateSearch _ -> false;
+      case PlanNode.Leaf _, PlanNode.SpoolWrite _, PlanNode.StateSpool _ -> false;
       case PlanNode.Join join when join.scope() == TableScope.BROADCAST ->
           collectDrivingScans(join.left(), scans);
       default -> node.getInputs().stream().allMatch(input -> collectDrivingScans(input, scans));

@@ -86,11 +86,9 @@ public final class QueryOptimizer {
   private static boolean mayDiffer(ShardUse shardUse, QueryPlan plan, CatalogMetadata catalog) {
     Stage stage = plan.getFinalStage();
     boolean hasAggregate = !stage.listNodes(PlanNode.Aggregate.class).isEmpty();
-    boolean hasTopN =
-        stage.listNodes(PlanNode.Sort.class).stream().anyMatch(sort -> sort.limit() != null);
     return shardUse == ShardUse.NONE
         || readsShardKey(plan, catalog)
-        || (hasAggregate && (shardUse == ShardUse.SERIAL || (shardUse == ShardUse.ALL && hasTopN)));
+        || (hasAggregate && shardUse != ShardUse.JOINS);
   }
 
   private static boolean readsShardKey(QueryPlan plan, CatalogMetadata catalog) {

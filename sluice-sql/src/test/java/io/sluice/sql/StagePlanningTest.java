@@ -65,7 +65,7 @@ class StagePlanningTest {
           local-hash gather                     | SELECT user_id, item, count(*) FROM visits GROUP BY 1, 2
           hash gather                           | SELECT item, count(*) FROM visits GROUP BY 1
           local-hash gather                     | SELECT v.user_id, count(p.item) FROM visits v LEFT JOIN purchases p USING (user_id, item) GROUP BY 1
-          hash gather                           | SELECT p.user_id, count(v.item) FROM visits v LEFT JOIN purchases p USING (user_id, item) GROUP BY 1
+          hash gather broadcast hash gather | SELECT p.user_id, count(v.item) FROM visits v LEFT JOIN purchases p USING (user_id, item) GROUP BY 1
           hash gather                           | SELECT user_id, count(*) FROM visits WHERE random() < 2 GROUP BY GROUPING SETS (user_id, item)
           local-hash hash gather                | SELECT user_id, count(*) FROM visits GROUP BY GROUPING SETS (user_id, item)
           local-hash gather                     | SELECT lag(item) OVER (PARTITION BY user_id ORDER BY item) FROM visits
@@ -91,14 +91,17 @@ class StagePlanningTest {
           hash gather           | SELECT item, count(*) FROM visits GROUP BY 1
           hash gather           | SELECT key, count(DISTINCT id) FROM facts WHERE key < 1000 GROUP BY 1
           distinctvalues gather | SELECT category, count(DISTINCT id) FROM facts GROUP BY 1
-          broadcast hash gather | SELECT item, count(*) FROM visits GROUP BY 1 ORDER BY 2 DESC LIMIT 5
+          gather broadcast hash gather | SELECT item, count(*) FROM visits GROUP BY 1 ORDER BY 2 DESC LIMIT 5
+          gather broadcast hash gather | SELECT item, min(user_id) FROM visits GROUP BY 1 ORDER BY 2 LIMIT 5
+          gather broadcast hash gather | SELECT item, avg(user_id) FROM visits GROUP BY 1 ORDER BY 1 LIMIT 5
+          hash gather           | SELECT item, min(user_id) FROM visits GROUP BY 1 ORDER BY 2 DESC LIMIT 5
           hash gather           | SELECT item, count(*) FROM visits GROUP BY 1 ORDER BY 2 LIMIT 5
           hash gather           | SELECT item, avg(user_id) FROM visits GROUP BY 1 ORDER BY 2 DESC LIMIT 5
           hash gather           | SELECT item, -count(*) FROM visits GROUP BY 1 ORDER BY 2 DESC LIMIT 5
           hash gather           | SELECT item, count(*) FROM visits GROUP BY 1 HAVING min(user_id) > 9 ORDER BY 2 DESC LIMIT 5
           hash gather           | SELECT item, count(DISTINCT user_id) FROM visits GROUP BY 1
           distinctvalues gather | SELECT count(DISTINCT user_id), count(DISTINCT item) FROM visits
-          hash gather           | SELECT p.user_id, count(v.item) FROM visits v LEFT JOIN purchases p USING (user_id, item) GROUP BY 1
+          hash gather broadcast hash gather | SELECT p.user_id, count(v.item) FROM visits v LEFT JOIN purchases p USING (user_id, item) GROUP BY 1
           """)
   void omitsLocalExchangesWithOnePartitionOnEachWorker(String expected, String sql) {
     assertExchanges(Topology.createSharded(8, ShardUse.SERIAL), expected, sql);

@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Queries on a cluster whose tenants 1 and 2 are divided, compared with those on one node. */
@@ -57,8 +58,23 @@ class ShardedQueryTest {
           "SELECT page, sum(nullif(amount, 0)::numeric(30, 2)) FROM e GROUP BY page, section ORDER BY 2 DESC NULLS LAST LIMIT 10",
           "SELECT page, sum(nullif(3, amount) * (event_id % 5 - 2)) FROM e GROUP BY page, section ORDER BY 2 DESC NULLS LAST LIMIT 10",
           "SELECT page, count(DISTINCT user_id) FROM e GROUP BY page, section ORDER BY 2 DESC LIMIT 10",
+          "SELECT page, count(*), max(event_id) FROM e GROUP BY page, section ORDER BY 3 DESC LIMIT 10",
+          "SELECT page, count(*), min(event_id - 9) FILTER (WHERE amount > 0) FROM e GROUP BY page, section ORDER BY 3 LIMIT 10 OFFSET 5",
+          "SELECT page, sum(amount) FROM e GROUP BY page, section ORDER BY page DESC LIMIT 30",
+          "SELECT DISTINCT page, amount FROM e ORDER BY page, amount DESC LIMIT 30",
+          "SELECT page, count(*) FROM e WHERE event_id < 0 OR amount > 9 GROUP BY page, section ORDER BY 2 DESC LIMIT 10",
           "SELECT page, count(*) FROM e JOIN u ON u.id = e.user_id GROUP BY page, section ORDER BY 2 DESC LIMIT 10",
           "SELECT count(*) FROM e WHERE page IN (SELECT page FROM e GROUP BY page, section ORDER BY count(*) DESC, 1 LIMIT 3)");
+  private static final List<String> SESSION_STATEMENTS =
+      List.of(
+          "SELECT session_id, count(*), sum(amount), avg(event_id), max(user_id) FROM e GROUP BY 1",
+          "SELECT n, count(*), avg(s) FROM (SELECT count(*) FILTER (WHERE amount > 2) n, sum(amount) s FROM e GROUP BY session_id) s GROUP BY 1",
+          "SELECT DISTINCT session_id, amount > 3 FROM e",
+          "SELECT session_id, stddev(amount), min_by(event_id, amount), count(DISTINCT user_id) FROM e GROUP BY 1 HAVING count(*) <> 3",
+          "SELECT session_id, avg(event_id) FROM e GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 7",
+          "SELECT count(*) FROM (SELECT session_id FROM e GROUP BY 1 LIMIT 5) s",
+          "SELECT session_id, count(*) OVER (PARTITION BY session_id) FROM (SELECT session_id FROM e GROUP BY session_id, amount) s");
+
   private static final ReferenceCache<Long> CHECKSUMS = new ReferenceCache<>();
 
   private final SimulatedCluster reference =
@@ -136,6 +152,55 @@ class ShardedQueryTest {
     assertThat(FastPath.DISCARDED_PARTIAL_STATES.getUseCount()).isGreaterThan(discardCount);
   }
 
+  /**
+   * A session has one user, except every {@code sharingInterval}-th. With 1, most sessions span
+   * shards.
+   */
+  @ParameterizedTest
+  @CsvSource({"1, 300", "3, 300", "1, 1"})
+  void exchangesOnlyTheGroupsThatSpanPartitions(int threadCount, int sharingInterval) {
+    MemoryCatalog catalog = createCatalog(54_000);
+    putTable(
+        catalog,
+        "events",
+        List.of("tenant_id", "event_id", "user_id", "amount", "session_id"),
+        120_000,
+        row -> {
+          int session = row * 7 % 110_000 / 3;
+          int user = session % sharingInterval == 0 ? row : session;
+          return LongStream.of(
+              row < 110_000 ? 1 : 2 + row % 500,
+              row,
+              user % 1_009,
+              row % 7,
+              session % 9_000 == 1 ? -1 : session * 1_000_003L);
+        });
+    SimulatedCluster node = new SimulatedCluster(0).setCatalog(catalog).startNodes(1, 0);
+    SimulatedCluster cluster =
+        new SimulatedCluster(sharingInterval)
+            .setCatalog(catalog)
+            .setResources(64 << 20, threadCount, 256 << 10);
+    cluster.startNodes(1, 5).getSimulation().runFor(Duration.ofSeconds(3));
+    long uniqueCount = FastPath.UNIQUE_STATES.getUseCount();
+    long gatheredCount = FastPath.GATHERED_EXCHANGES.getUseCount();
+
+    for (String statement : SESSION_STATEMENTS) {
+      String sql = restrictStatement(statement, FILTERS.getFirst());
+      assertThat(cluster.runQuery("EXPLAIN " + sql, 0).getRows().toString())
+          .as(sql)
+          .contains("UniqueStates");
+      assertThat(cluster.runQuery(sql, 0).getChecksum())
+          .as(sql)
+          .isEqualTo(node.runQuery(sql, 0).getChecksum());
+    }
+
+    if (sharingInterval > 1) {
+      assertThat(FastPath.UNIQUE_STATES.getUseCount()).isGreaterThan(uniqueCount);
+      assertThat(FastPath.GATHERED_EXCHANGES.getUseCount()).isGreaterThan(gatheredCount);
+    }
+    cluster.assertReleasedWithin(Duration.ofSeconds(5));
+  }
+
   @Test
   void dividesOnlyLargeTenants() {
     SimulatedCluster cluster = startCluster(0);
@@ -192,7 +257,7 @@ class ShardedQueryTest {
         .formatted(filter, filter, statement);
   }
 
-  private static Catalog createCatalog(int eventCount) {
+  private static MemoryCatalog createCatalog(int eventCount) {
     MemoryCatalog catalog = new MemoryCatalog("tenant_id");
     putTable(
         catalog,

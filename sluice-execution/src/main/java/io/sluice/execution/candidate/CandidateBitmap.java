@@ -1,51 +1,70 @@
 package io.sluice.execution.candidate;
 
 import io.sluice.columnar.Batch;
-import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.Int64Vector;
+import io.sluice.execution.operator.OperatorContext;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
- * The union of all partitions' candidate buckets on one node. Its instances share the queue of the
- * broadcast, so the union is complete once each of them has finished reading. Thread-safe.
+ * The buckets of a broadcast on one node. Its instances share the queue of the broadcast, so the
+ * set is complete once each of them has finished reading, and is then the same on all nodes.
+ * Thread-safe.
  */
 final class CandidateBitmap {
-  static final int WORD_COUNT = BucketTotals.BUCKET_COUNT / Long.SIZE;
+  /** Stands for every bucket in a list of them. */
+  static final long ALL_BUCKETS = -1;
 
-  private final AtomicLongArray words = new AtomicLongArray(WORD_COUNT);
+  /** One partition merges the states of so few buckets faster than all nodes exchange them. */
+  private static final int MAX_GATHERED_BUCKET_COUNT = 1 << 14;
+
+  private static final int MIN_BUCKETS_PER_GATHERED_BUCKET = 32;
+
+  private record Key(int spoolId) {}
+
+  private final int bucketCount;
+  private final AtomicLongArray words;
+  private final AtomicInteger listedCount = new AtomicInteger();
   private final AtomicInteger activeReaderCount;
   private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
+  private volatile boolean hasAllBuckets;
 
-  CandidateBitmap(int readerCount) {
+  private CandidateBitmap(int bucketBits, int readerCount) {
+    this.bucketCount = 1 << bucketBits;
+    this.words = new AtomicLongArray(bucketCount / Long.SIZE);
     this.activeReaderCount = new AtomicInteger(readerCount);
   }
 
-  /** Returns a row with the index and the bits of each word that is not 0. */
-  static Batch encodeWords(long[] words) {
-    Int64Vector indexes = new Int64Vector();
-    Int64Vector bits = new Int64Vector();
-    for (int index = 0; index < words.length; index++) {
-      if (words[index] != 0) {
-        indexes.appendLong(index);
-        bits.appendLong(words[index]);
+  /** Returns the bitmap of a spool on this node. */
+  static CandidateBitmap findBitmap(int spoolId, int bucketBits, OperatorContext context) {
+    int instanceCount = context.getInstanceId().localCount();
+    return context
+        .getQuery()
+        .getSharedState(
+            new Key(spoolId),
+            CandidateBitmap.class,
+            () -> new CandidateBitmap(bucketBits, instanceCount));
+  }
+
+  long getRetainedBytes() {
+    return bucketCount / Byte.SIZE;
+  }
+
+  void addBuckets(Batch rows) {
+    long[] buckets = ((Int64Vector) rows.getColumn(0).flattenInto(new Int64Vector())).getValues();
+    for (int row = 0; row < rows.getRowCount(); row++) {
+      if (buckets[row] == ALL_BUCKETS) {
+        hasAllBuckets = true;
+      } else {
+        words.accumulateAndGet(
+            (int) (buckets[row] >>> 6), 1L << buckets[row], (left, right) -> left | right);
       }
     }
-    return new Batch(indexes.getRowCount(), new ColumnVector[] {indexes, bits});
+    listedCount.addAndGet(rows.getRowCount());
   }
 
-  /** Adds rows of {@link #encodeWords}. */
-  void addWords(Batch rows) {
-    for (int row = 0; row < rows.getRowCount(); row++) {
-      words.accumulateAndGet(
-          (int) rows.getColumn(0).getValue(row).toLong(),
-          rows.getColumn(1).getValue(row).toLong(),
-          (left, right) -> left | right);
-    }
-  }
-
-  /** Called once by each instance, after its last {@link #addWords}. */
+  /** Called once by each instance, after its last {@link #addBuckets}. */
   void finishReader() {
     if (activeReaderCount.decrementAndGet() == 0) {
       completion.complete(true);
@@ -60,12 +79,22 @@ final class CandidateBitmap {
     var _ = completion.thenRun(action);
   }
 
-  /** Writes the rows whose bucket is a candidate to {@code rows}, and returns their number. */
-  int selectRows(long[] buckets, int rowCount, int[] rows) {
+  boolean hasFewBuckets() {
+    return !hasAllBuckets
+        && listedCount.get()
+            <= Math.min(MAX_GATHERED_BUCKET_COUNT, bucketCount / MIN_BUCKETS_PER_GATHERED_BUCKET);
+  }
+
+  /** Writes the rows whose bucket is or is not listed to {@code rows}, and returns their number. */
+  int selectRows(long[] buckets, int rowCount, boolean isListed, int[] rows) {
+    long allBits = hasAllBuckets ? -1 : 0;
+    int complement = isListed ? 0 : 1;
     int count = 0;
     for (int row = 0; row < rowCount; row++) {
       rows[count] = row;
-      count += (int) (words.getPlain((int) buckets[row] >>> 6) >>> buckets[row]) & 1;
+      count +=
+          ((int) ((words.getPlain((int) buckets[row] >>> 6) | allBits) >>> buckets[row]) & 1)
+              ^ complement;
     }
     return count;
   }

@@ -1,51 +1,34 @@
 package io.sluice.execution.candidate;
 
 import io.sluice.columnar.Batch;
-import io.sluice.columnar.ColumnVector;
-import io.sluice.columnar.Int64Vector;
-import io.sluice.execution.operator.BatchSelection;
+import io.sluice.execution.exchange.QueryExchanges;
 import io.sluice.execution.operator.FastPath;
 import io.sluice.execution.operator.Operator;
 import io.sluice.execution.operator.OperatorContext;
-import io.sluice.execution.operator.OperatorFactory;
 import io.sluice.execution.operator.OperatorStatus;
 import io.sluice.plan.PlanNode;
-import io.sluice.runtime.memory.MemoryAccount;
 import io.sluice.runtime.scheduler.WaitReason;
-import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Reads all partitions' {@link CandidateSearch}, and returns the spooled states that they list. */
+/**
+ * Reads a broadcast of buckets, and returns the spooled states that it lists. If those are few, the
+ * stage's exchange takes them all to one partition, and needs no stream between the other nodes.
+ */
 public final class CandidateFilter implements Operator {
-  private record BitmapKey(int spoolId) {}
-
   private final OperatorContext context;
+  private final StateSelector selector;
   private final CandidateBitmap candidates;
-  private final BatchSelection selection;
-  private final MemoryAccount memory;
-  private int[] rows = {};
   private @Nullable Batch output;
   private boolean hasPendingOutput;
   private boolean hasReadCandidates;
+  private boolean hasChosenExchange;
   private boolean hasReadStates;
 
-  private CandidateFilter(int spoolId, int columnCount, OperatorContext context) {
+  public CandidateFilter(PlanNode.CandidateFilter node, OperatorContext context) {
     this.context = context;
-    this.candidates =
-        context
-            .getQuery()
-            .getSharedState(
-                new BitmapKey(spoolId),
-                CandidateBitmap.class,
-                () -> new CandidateBitmap(context.getInstanceId().localCount()));
-    this.selection = new BatchSelection(columnCount);
-    this.memory = context.createMemoryAccount();
-  }
-
-  public static OperatorFactory createFactory(PlanNode.CandidateFilter node) {
-    int columnCount = node.getOutputTypes().size();
-    return context -> new CandidateFilter(node.states().spoolId(), columnCount, context);
+    this.selector = new StateSelector(node.states(), node.bucketBits(), context);
+    this.candidates = selector.getBitmap();
   }
 
   @Override
@@ -54,8 +37,16 @@ public final class CandidateFilter implements Operator {
       hasPendingOutput = false;
       return OperatorStatus.HAS_OUTPUT;
     }
-    if (hasReadCandidates && !candidates.isComplete()) {
-      return context.blockOn(WaitReason.JOIN_BUILD);
+    if (hasReadCandidates && !hasChosenExchange) {
+      if (!candidates.isComplete()) {
+        return context.blockOn(WaitReason.JOIN_BUILD);
+      }
+      hasChosenExchange = true;
+      if (candidates.hasFewBuckets()
+          && context.getQuery().findService(QueryExchanges.class)
+              instanceof QueryExchanges exchanges) {
+        exchanges.gatherOutput(context.getInstanceId().stageId());
+      }
     }
     return hasReadStates ? OperatorStatus.FINISHED : OperatorStatus.NEEDS_INPUT;
   }
@@ -70,7 +61,7 @@ public final class CandidateFilter implements Operator {
     if (hasReadCandidates) {
       selectStates(batch);
     } else {
-      candidates.addWords(batch);
+      candidates.addBuckets(batch);
     }
   }
 
@@ -102,23 +93,14 @@ public final class CandidateFilter implements Operator {
     if (!hasReadCandidates) {
       candidates.finishReader();
     }
-    memory.releaseAll();
+    selector.close();
   }
 
   private void selectStates(Batch batch) {
-    int rowCount = batch.getRowCount();
-    rows = rows.length < rowCount ? new int[rowCount] : rows;
-    ColumnVector[] columns = new ColumnVector[batch.getColumnCount() - 1];
-    Int64Vector buckets = (Int64Vector) batch.getColumn(columns.length);
-    int count = candidates.selectRows(buckets.getValues(), rowCount, rows);
-    if (count < rowCount) {
+    output = selector.selectStates(batch, true);
+    hasPendingOutput = output != null;
+    if (output == null || output.getRowCount() < batch.getRowCount()) {
       FastPath.DISCARDED_PARTIAL_STATES.recordUse();
     }
-    if (count > 0) {
-      Arrays.setAll(columns, batch::getColumn);
-      output = selection.selectRows(new Batch(rowCount, columns), rows, count);
-      hasPendingOutput = true;
-    }
-    memory.resizeReservation(selection.getRetainedBytes() + (long) Integer.BYTES * rows.length);
   }
 }

@@ -78,6 +78,8 @@ public final class ExchangePlan {
       case PlanNode.ExchangeSource(int producerId, _) ->
           stages.get(producerId).output() instanceof Distribution.Merge ? -1 : producerId;
       case PlanNode.Join join -> findFirstInput(join.right());
+      case PlanNode.Union union when union.inputs().getLast() instanceof PlanNode.UniqueStates ->
+          findFirstInput(union.inputs().getFirst());
       case PlanNode.CandidateFilter filter -> findFirstInput(filter.candidates());
       // LIMIT 0 ends without reading.
       case PlanNode.Limit _ -> -1;

@@ -3,12 +3,14 @@ package io.sluice.execution.exchange;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.ColumnVector;
+import io.sluice.execution.operator.FastPath;
 import io.sluice.runtime.scheduler.Waker;
 import io.sluice.runtime.stream.Frame;
 import io.sluice.runtime.stream.FrameSender;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +39,9 @@ final class ExchangeTargets {
   /** By target. The monitor of an encoder keeps its frames in order until the sender has them. */
   @GuardedBy("this")
   private final @Nullable FrameEncoder[] encoders;
+
+  /** The partition that gets all rows, or -1. */
+  private final AtomicInteger gatheringPartition = new AtomicInteger(-1);
 
   /**
    * Creates the targets of one output.
@@ -73,6 +78,23 @@ final class ExchangeTargets {
 
   @Nullable FrameSender getSender() {
     return sender;
+  }
+
+  int getGatheringPartition() {
+    return gatheringPartition.get();
+  }
+
+  /** Sends all rows to the first partition of one node; see {@link QueryExchanges#gatherOutput}. */
+  void gatherRows(int nodeIndex) {
+    if (gatheringPartition.compareAndSet(-1, nodeIndex)) {
+      FastPath.GATHERED_EXCHANGES.recordUse();
+      if (sender != null) {
+        sender.omitStreams(nodeIndex);
+      }
+      if (inbox != null && nodeIndex != getOwnIndex()) {
+        inbox.omitRemoteProducers();
+      }
+    }
   }
 
   boolean hasStreams(int targetIndex) {

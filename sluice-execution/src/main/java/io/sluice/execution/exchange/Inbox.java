@@ -219,6 +219,14 @@ final class Inbox implements FrameListener {
     return decoder;
   }
 
+  /** Declares that no other node sends any rows, while the producers of this one have not ended. */
+  void omitRemoteProducers() {
+    int streamCount = receiver instanceof FrameReceiver streams ? streams.omitStreams() : 0;
+    synchronized (this) {
+      activeProducerCount -= streamCount;
+    }
+  }
+
   /** Reports the end of this node's rows. */
   void finishLocalProducer() {
     List<Waker> wakers = new ArrayList<>();

@@ -24,6 +24,7 @@ final class Partitioner {
   private record Scratch(long[] hashes, ListSplitter splitter) {}
 
   private final ExchangeDefinition definition;
+  private final ExchangeTargets targets;
   private final int partitionCount;
   private final @Nullable StringEncoder encoder;
 
@@ -36,6 +37,7 @@ final class Partitioner {
   Partitioner(
       ExchangeDefinition definition, ExchangeTargets targets, @Nullable StringEncoder encoder) {
     this.definition = definition;
+    this.targets = targets;
     this.partitionCount = targets.getPartitionCount();
     this.encoder = encoder;
     this.keptDictionaries = new Dictionary[definition.types().size()];
@@ -100,6 +102,10 @@ final class Partitioner {
 
   private void assignPartitions(Batch batch, int[] partitions, int startRow) {
     int rowCount = batch.getRowCount();
+    if (targets.getGatheringPartition() >= 0) {
+      Arrays.fill(partitions, startRow, startRow + rowCount, targets.getGatheringPartition());
+      return;
+    }
     if (definition.keyIndexes().length == 0) {
       Arrays.fill(partitions, startRow, startRow + rowCount, nextPartition);
       nextPartition = (nextPartition + 1) % partitionCount;

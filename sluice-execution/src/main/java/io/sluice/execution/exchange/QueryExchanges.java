@@ -56,6 +56,7 @@ public final class QueryExchanges implements AutoCloseable {
   private final List<InstanceId> instances = new ArrayList<>();
   private final List<FrameSender> senders = new ArrayList<>();
   private final AtomicBoolean closed = new AtomicBoolean();
+  private int singleWorkerIndex;
 
   QueryExchanges(
       ExchangeService service,
@@ -94,6 +95,15 @@ public final class QueryExchanges implements AutoCloseable {
     }
   }
 
+  /**
+   * Makes the hash exchange after {@code stageId} take all rows to one partition, which spares the
+   * streams between all other nodes. The stage and its consumer run on all workers. Either each
+   * instance of the stage calls this before its first row and its end, or none on any node does.
+   */
+  public void gatherOutput(int stageId) {
+    endsByStage.get(stageId).outputs.getFirst().getTargets().gatherRows(singleWorkerIndex);
+  }
+
   /** See {@link FrameSender#probeLinks}. */
   public void probeLinks() {
     senders.forEach(FrameSender::probeLinks);
@@ -123,6 +133,7 @@ public final class QueryExchanges implements AutoCloseable {
               + " is not among workers="
               + placement.workers());
     }
+    singleWorkerIndex = placement.singleWorkerIndex();
     List<StageLocation> locations =
         plan.locateStages(
             placement,

@@ -26,6 +26,7 @@ import io.sluice.plan.JoinKey;
 import io.sluice.plan.JoinType;
 import io.sluice.plan.PlanNode;
 import io.sluice.plan.PlanNode.AggregateStep;
+import io.sluice.plan.Ranking;
 import io.sluice.plan.SortKey;
 import io.sluice.plan.TableScope;
 import io.sluice.plan.WindowCall;
@@ -80,6 +81,7 @@ final class OperatorBoundsTest {
           PlanNode.ExchangeSource.class,
           PlanNode.SpoolRead.class,
           PlanNode.CandidateFilter.class,
+          PlanNode.UniqueStates.class,
           PlanNode.RecursionRead.class);
 
   @Test
@@ -122,6 +124,9 @@ final class OperatorBoundsTest {
   }
 
   private static Stream<PlanNode> listPlans() {
+    Ranking ranking = new Ranking(Ranking.Kind.TOTAL, List.of(0), false, null, createBigint(1000));
+    PlanNode search = new PlanNode.CandidateSearch(SOURCE, 0, 2, ranking);
+    PlanNode fingerprints = new PlanNode.KeyFingerprints(SOURCE, 0, 2);
     Expression wide = createCall("||", DataType.TEXT, TEXT, NUMBER);
     SortKey key = SortKey.createAscending(TEXT);
     List<DataType> types = SOURCE.getOutputTypes();
@@ -146,8 +151,10 @@ final class OperatorBoundsTest {
                     SOURCE, List.of(1), SortKey.createAscending(NUMBER), createBigint(9)),
                 new PlanNode.Limit(SOURCE, createBigint(1), createBigint(3000)),
                 new PlanNode.SpoolWrite(SOURCE, 0, 1, types),
-                new PlanNode.CandidateSearch(
-                    SOURCE, 0, 2, List.of(0), false, null, createBigint(1000)),
+                search,
+                new PlanNode.CandidateSelection(search, ranking),
+                new PlanNode.RepeatedKeys(fingerprints),
+                fingerprints,
                 new PlanNode.Recursion(List.of(SOURCE), new PlanNode.RecursionRead(0, types)),
                 new PlanNode.Union(List.of(SOURCE, SOURCE))));
     for (JoinType type : JoinType.values()) {

@@ -71,6 +71,16 @@ public final class FrameReceiver extends Endpoint implements AutoCloseable {
     runDeferredCalls();
   }
 
+  /**
+   * Ends all streams without a message, and returns how many were open. Their senders call {@link
+   * FrameSender#omitStreams}; a frame that arrives later fails this end.
+   */
+  public synchronized int omitStreams() {
+    int streamCount = openPeers.cardinality();
+    openPeers.clear();
+    return streamCount;
+  }
+
   /** Tells the unfinished senders to stop, and releases all memory. Idempotent. */
   @Override
   public void close() {

@@ -87,6 +87,21 @@ public final class FrameSender extends Endpoint implements AutoCloseable {
     completionListener = listener;
   }
 
+  /**
+   * Ends all streams but the one to {@code keptIndex} without a message. They have had no frame,
+   * and their receivers call {@link FrameReceiver#omitStreams}.
+   */
+  public void omitStreams(int keptIndex) {
+    synchronized (this) {
+      for (int index = 0; index < streams.length && !stopped; index++) {
+        if (index != keptIndex && openPeers.get(index)) {
+          closeStream(index);
+        }
+      }
+    }
+    runDeferredCalls();
+  }
+
   /** Opens the links of all unfinished streams, so that a cut shows before they are needed. */
   public void probeLinks() {
     synchronized (this) {
@@ -123,23 +138,26 @@ public final class FrameSender extends Endpoint implements AutoCloseable {
     if (stopped || !openPeers.get(receiverIndex)) {
       return;
     }
-    Stream stream = streams[receiverIndex];
     if (flow.kind() != FlowMessage.Kind.CREDIT) {
-      openPeers.clear(receiverIndex);
-      streams[receiverIndex] = null;
-      if (stream != null) {
-        stream.backlog.forEach(unsent -> memory.release(unsent.frame().measureHeapBytes()));
-        busyStreamCount -= stream.pendingFrameCount > 0 ? 1 : 0;
-        updateLoan();
-      }
-      if (openPeers.isEmpty()) {
-        deferCall(completionListener);
-      }
-      wakeWaiters();
-    } else if (stream != null) {
+      closeStream(receiverIndex);
+    } else if (streams[receiverIndex] instanceof Stream stream) {
       stream.grantedOffset = flow.offset();
       sendBacklog(receiverIndex, stream);
     }
+  }
+
+  private void closeStream(int receiverIndex) {
+    openPeers.clear(receiverIndex);
+    if (streams[receiverIndex] instanceof Stream stream) {
+      streams[receiverIndex] = null;
+      stream.backlog.forEach(unsent -> memory.release(unsent.frame().measureHeapBytes()));
+      busyStreamCount -= stream.pendingFrameCount > 0 ? 1 : 0;
+      updateLoan();
+    }
+    if (openPeers.isEmpty()) {
+      deferCall(completionListener);
+    }
+    wakeWaiters();
   }
 
   /** Called when the transport no longer holds {@code frame}. */

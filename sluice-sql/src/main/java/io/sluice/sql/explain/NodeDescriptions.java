@@ -64,10 +64,17 @@ final class NodeDescriptions {
                       window.calls(), call -> describeCall(call.name(), call.arguments())));
       case PlanNode.SpoolWrite write -> "SpoolWrite spool=" + write.spoolId();
       case PlanNode.CandidateSearch search ->
-          "CandidateSearch spool=%d states=%s"
-                  .formatted(search.spoolId(), describeIndexes(search.stateIndexes()))
-              + describeOptional("offset", search.offset())
-              + describeOptional("limit", search.limit());
+          "CandidateSearch spool=%d %s=%s"
+                  .formatted(
+                      search.spoolId(),
+                      search.ranking().kind().name().toLowerCase(Locale.ROOT),
+                      describeIndexes(search.ranking().stateIndexes()))
+              + describeOptional("offset", search.ranking().offset())
+              + describeOptional("limit", search.ranking().limit());
+      case PlanNode.CandidateSelection _ -> "CandidateSelection";
+      case PlanNode.KeyFingerprints spool -> "KeyFingerprints spool=" + spool.spoolId();
+      case PlanNode.RepeatedKeys _ -> "RepeatedKeys";
+      case PlanNode.UniqueStates _ -> "UniqueStates";
       case PlanNode.CandidateFilter _ -> "CandidateFilter";
       case PlanNode.Recursion recursion -> "Recursion step=" + describeTree(recursion.step());
       case PlanNode.RecursionRead read -> "RecursionRead input=" + read.inputIndex();

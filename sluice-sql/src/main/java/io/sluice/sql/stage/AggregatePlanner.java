@@ -2,6 +2,7 @@ package io.sluice.sql.stage;
 
 import static io.sluice.plan.Expressions.collectColumns;
 
+import io.sluice.columnar.Column;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Layout;
 import io.sluice.function.aggregate.AggregateCatalog;
@@ -10,11 +11,14 @@ import io.sluice.plan.Distribution;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.Expressions;
+import io.sluice.plan.InputColumn;
 import io.sluice.plan.PlanNode;
 import io.sluice.plan.PlanNode.AggregateStep;
+import io.sluice.plan.Ranking;
 import io.sluice.sql.logical.Assignment;
 import io.sluice.sql.logical.LogicalPlan;
 import io.sluice.sql.logical.LogicalPlan.Aggregate;
+import io.sluice.sql.optimizer.CardinalityEstimator;
 import io.sluice.sql.optimizer.Plans;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -228,38 +232,62 @@ final class AggregatePlanner {
       states = addStateStep(disjointLists, AggregateStep.DISJOINT_MERGE, resolved);
       hasLists = false;
     }
-    // Without free threads, a stream between each pair of workers costs more than few groups do.
-    boolean gathersGroups =
-        isSerial()
-            && hasFewGroups()
-            && (!hasLists || calls.stream().noneMatch(AggregatePlanner::hasListState));
     List<AggregateCall> finalCalls =
         hasLists ? resolved : resolved.stream().map(AggregateCall::withoutDistinct).toList();
     return addResultStep(
-        gathersGroups
-            ? planner.getStages().gatherRows(states)
-            : colocateGroups(filterTopGroups(states, finalCalls)),
-        AggregateStep.FINAL,
-        finalCalls);
+        colocateStates(input, states, finalCalls), AggregateStep.FINAL, finalCalls);
   }
 
   /**
-   * Each shard has a state for most groups of another key than its own. If a top-N needs few of
-   * many such groups, a further exchange costs less than sending and merging all of them.
+   * Brings the {@code states} of each group of {@code input} together. Shards often have a state
+   * for most groups of another key than their own, or none in common, and a stream between each
+   * pair of them costs more than few groups do.
    */
-  private Fragment filterTopGroups(Fragment states, List<AggregateCall> finalCalls) {
-    int callIndex =
-        topGroups == null ? -1 : outputs.indexOf(topGroups.key().column()) - keys.size();
-    if (topGroups == null
-        || callIndex < 0
-        || !(isSerial() || planner.getTopology().shardUse() == Topology.ShardUse.ALL)
+  private Fragment colocateStates(Fragment input, Fragment states, List<AggregateCall> finalCalls) {
+    StageList stages = planner.getStages();
+    if (!(isSerial() || planner.getTopology().shardUse() == Topology.ShardUse.ALL)
         || states.partitioning().hasShardKeyAmong(keys)
-        || hasFewGroups()
-        || finalCalls.stream().anyMatch(AggregatePlanner::hasListState)
-        || !TopGroups.isAdditive(finalCalls.get(callIndex))) {
-      return states;
+        || finalCalls.stream().anyMatch(AggregatePlanner::hasListState)) {
+      return colocateGroups(states);
     }
-    return topGroups.filterStates(states, keys.size(), finalCalls, callIndex, planner.getStages());
+    if (hasFewGroups()) {
+      return stages.gatherRows(states);
+    }
+    int outputIndex = topGroups == null ? -1 : outputs.indexOf(topGroups.key().column());
+    if (topGroups != null
+        && outputIndex >= 0
+        && topGroups.findRanking(keys.size(), finalCalls, outputIndex) instanceof Ranking ranking) {
+      return stages.colocateCandidates(states, keys, ranking);
+    }
+    return keys.stream().anyMatch(key -> mayDetermineShard(input, key))
+            && planner.getCopartitioning().selectPartitionKeys(aggregate, keys).equals(keys)
+        ? stages.colocateRepeatedStates(states, keys)
+        : colocateGroups(states);
+  }
+
+  /**
+   * Returns whether {@code key} is an identifier with at least as many values as a shard key, as a
+   * session is for its user. Most of its groups are then likely to lie in one shard.
+   */
+  private boolean mayDetermineShard(Fragment input, ColumnReference key) {
+    CardinalityEstimator estimator = planner.getEstimator();
+    double valueCount = estimator.estimateGroupCount(aggregate.input(), List.of(key));
+    return isIdentifier(input.node(), input.getIndex(key))
+        && valueCount >= MIN_GROUP_COUNT_TO_PARTITION
+        && input.partitioning().shardKeys().stream()
+            .anyMatch(shardKey ->
+                valueCount >= estimator.estimateGroupCount(aggregate.input(), List.of(shardKey)));
+  }
+
+  /**
+   * Returns whether an output of {@code node} is a stored column with the name of an identifier.
+   */
+  private static boolean isIdentifier(PlanNode node, int index) {
+    if (node instanceof PlanNode.Scan scan) {
+      return Column.isIdentifierName(scan.columns().get(index).name());
+    }
+    return InputColumn.findSource(node, index) instanceof InputColumn source
+        && isIdentifier(node.getInputs().get(source.inputIndex()), source.columnIndex());
   }
 
   private static boolean hasListState(AggregateCall call) {

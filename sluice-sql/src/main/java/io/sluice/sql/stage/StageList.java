@@ -8,11 +8,11 @@ import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.Expressions;
 import io.sluice.plan.PlanNode;
 import io.sluice.plan.QueryPlan;
+import io.sluice.plan.Ranking;
 import io.sluice.plan.SortKey;
 import io.sluice.plan.Stage;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -69,18 +69,55 @@ final class StageList {
   }
 
   /**
-   * Ends the stage of {@code states} with the search that {@code createSearch} gives a spool id.
+   * Brings those {@code states} together that agree on {@code keys}, their first columns, and may
+   * belong to a top group.
    */
-  Fragment filterCandidates(Fragment states, IntFunction<PlanNode.CandidateSearch> createSearch) {
-    // The spools of shared subplans have the non-negative ids.
-    PlanNode.CandidateSearch search = createSearch.apply(~stages.size());
-    List<DataType> types = search.getSpoolTypes();
-    int stageId = addStage(states.withNode(search), new Distribution.Broadcast());
-    return states.withNode(
+  Fragment colocateCandidates(Fragment states, List<ColumnReference> keys, Ranking ranking) {
+    PlanNode.CandidateSearch search =
+        new PlanNode.CandidateSearch(states.node(), allocateSpoolId(), keys.size(), ranking);
+    PlanNode summaries = addStage(search, true, new Distribution.Gather());
+    return exchangeListedStates(
+        states, keys, search, new PlanNode.CandidateSelection(summaries, ranking));
+  }
+
+  /**
+   * Brings the {@code states} together that agree on {@code keys}, their first columns. A state
+   * whose key proves to be unique stays in its partition.
+   */
+  Fragment colocateRepeatedStates(Fragment states, List<ColumnReference> keys) {
+    PlanNode.KeyFingerprints spool =
+        new PlanNode.KeyFingerprints(states.node(), allocateSpoolId(), keys.size());
+    PlanNode fingerprints = addStage(spool, true, new Distribution.Hash(List.of(0), Scope.GLOBAL));
+    PlanNode buckets =
+        addStage(new PlanNode.RepeatedKeys(fingerprints), true, new Distribution.Gather());
+    Fragment repeated = exchangeListedStates(states, keys, spool, buckets);
+    return repeated.withNode(
+        new PlanNode.Union(List.of(repeated.node(), new PlanNode.UniqueStates(readSpool(spool)))));
+  }
+
+  /** Exchanges the states of {@code spool} that {@code buckets}, which has one partition, lists. */
+  private Fragment exchangeListedStates(
+      Fragment states, List<ColumnReference> keys, PlanNode.StateSpool spool, PlanNode buckets) {
+    PlanNode filter =
         new PlanNode.CandidateFilter(
-            new PlanNode.SpoolRead(
-                search.spoolId(), IntStream.range(0, types.size()).boxed().toList(), types),
-            new PlanNode.ExchangeSource(stageId, search.getOutputTypes())));
+            readSpool(spool),
+            addStage(buckets, false, new Distribution.Broadcast()),
+            spool.getBucketBits());
+    return addExchange(
+        states.withNode(filter),
+        new Distribution.Hash(states.getIndexes(keys), Scope.GLOBAL),
+        Partitioning.ARBITRARY);
+  }
+
+  /** The spools of shared subplans have the non-negative ids. */
+  private int allocateSpoolId() {
+    return ~stages.size();
+  }
+
+  private static PlanNode.SpoolRead readSpool(PlanNode.StateSpool spool) {
+    List<DataType> types = spool.getSpoolTypes();
+    return new PlanNode.SpoolRead(
+        spool.spoolId(), IntStream.range(0, types.size()).boxed().toList(), types);
   }
 
   Fragment gatherRows(Fragment input) {
@@ -106,6 +143,11 @@ final class StageList {
     PlanNode source =
         new PlanNode.ExchangeSource(addStage(input, output), Expressions.getTypes(input.columns()));
     return new Fragment(source, input.columns(), partitioning);
+  }
+
+  private PlanNode.ExchangeSource addStage(PlanNode root, boolean isParallel, Distribution output) {
+    stages.add(new Stage(stages.size(), root, isParallel, output));
+    return new PlanNode.ExchangeSource(stages.size() - 1, root.getOutputTypes());
   }
 
   private int addStage(Fragment input, Distribution output) {

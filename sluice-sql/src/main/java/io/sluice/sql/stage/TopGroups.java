@@ -1,12 +1,13 @@
 package io.sluice.sql.stage;
 
 import io.sluice.columnar.DataType;
+import io.sluice.columnar.Layout;
 import io.sluice.columnar.TypeKind;
 import io.sluice.function.aggregate.AggregateCatalog;
 import io.sluice.plan.AggregateCall;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;
-import io.sluice.plan.PlanNode;
+import io.sluice.plan.Ranking;
 import io.sluice.plan.SortKey;
 import io.sluice.sql.logical.Assignment;
 import io.sluice.sql.logical.LogicalPlan;
@@ -15,7 +16,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A top-N of the groups of {@code aggregate}, whose first key is a descending result.
+ * A top-N of the groups of {@code aggregate}, with its first sort key.
  *
  * @param key refers to an output of {@code aggregate}
  */
@@ -24,10 +25,7 @@ record TopGroups(
 
   /** Returns null unless only projections separate the sort from an aggregation. */
   static @Nullable TopGroups matchSort(LogicalPlan.Sort sort, LogicalPlan.@Nullable Limit limit) {
-    if (limit == null
-        || !(limit.limit() instanceof Expression rowCount)
-        || sort.keys().isEmpty()
-        || !sort.keys().getFirst().descending()) {
+    if (limit == null || !(limit.limit() instanceof Expression rowCount) || sort.keys().isEmpty()) {
       return null;
     }
     SortKey key = sort.keys().getFirst();
@@ -46,9 +44,43 @@ record TopGroups(
   }
 
   /**
+   * Returns how the states of the aggregation rank its groups, or null if they do not.
+   *
+   * @param calls the calls whose states follow the {@code keyCount} keys
+   * @param outputIndex the position of the sort key among the keys and calls
+   */
+  @Nullable Ranking findRanking(int keyCount, List<AggregateCall> calls, int outputIndex) {
+    Ranking.Kind extremum = key.descending() ? Ranking.Kind.GREATEST : Ranking.Kind.LEAST;
+    DataType type = key.column().type();
+    boolean isWord = type.getLayout() == Layout.INT64 && !type.isFloatingPoint();
+    if (outputIndex < keyCount) {
+      return isWord ? createRanking(extremum, outputIndex, outputIndex + 1) : null;
+    }
+    int callIndex = outputIndex - keyCount;
+    AggregateCall call = calls.get(callIndex);
+    int startIndex = keyCount + countStateColumns(calls.subList(0, callIndex));
+    int endIndex = startIndex + countStateColumns(List.of(call));
+    if (key.descending() && isAdditive(call)) {
+      return createRanking(Ranking.Kind.TOTAL, startIndex, endIndex);
+    }
+    return isWord && call.name().equals(key.descending() ? "max" : "min")
+        ? createRanking(extremum, startIndex, endIndex)
+        : null;
+  }
+
+  private Ranking createRanking(Ranking.Kind kind, int startIndex, int endIndex) {
+    return new Ranking(
+        kind,
+        IntStream.range(startIndex, endIndex).boxed().toList(),
+        key.nullsFirst(),
+        offset,
+        limit);
+  }
+
+  /**
    * Returns whether the results of {@code call} are ordered as the totals of its integer states.
    */
-  static boolean isAdditive(AggregateCall call) {
+  private static boolean isAdditive(AggregateCall call) {
     List<DataType> stateTypes = AggregateCatalog.getStateTypes(call);
     return stateTypes.stream().allMatch(DataType.BIGINT::equals)
         && (call.name().equals("count")
@@ -57,28 +89,6 @@ record TopGroups(
 
   private static boolean isExactNumber(DataType type) {
     return type.isInteger() || type.kind() == TypeKind.DECIMAL;
-  }
-
-  /**
-   * Returns the {@code states} of the groups that may be in the result, in the same partitions.
-   *
-   * @param calls the calls whose states follow the keys; that at {@code callIndex} is the sort key
-   */
-  Fragment filterStates(
-      Fragment states, int keyCount, List<AggregateCall> calls, int callIndex, StageList stages) {
-    int startIndex = keyCount + countStateColumns(calls.subList(0, callIndex));
-    int endIndex = keyCount + countStateColumns(calls.subList(0, callIndex + 1));
-    return stages.filterCandidates(
-        states,
-        spoolId ->
-            new PlanNode.CandidateSearch(
-                states.node(),
-                spoolId,
-                keyCount,
-                IntStream.range(startIndex, endIndex).boxed().toList(),
-                key.nullsFirst(),
-                offset,
-                limit));
   }
 
   private static int countStateColumns(List<AggregateCall> calls) {

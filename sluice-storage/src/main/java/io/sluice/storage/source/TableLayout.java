@@ -13,7 +13,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,9 +29,6 @@ public record TableLayout(
     int timeColumnIndex,
     DerivedColumns derivedColumns,
     @Nullable ShardFilter shardFilter) {
-  private static final Pattern IDENTIFIER_NAME =
-      Pattern.compile("(?i:(.*_)?(id|key))|.*[a-z]I[dD]");
-
   public TableLayout(List<Column> columns, int tenantColumnIndex, int timeColumnIndex) {
     this(columns, tenantColumnIndex, timeColumnIndex, new DerivedColumns(), null);
   }
@@ -65,7 +61,7 @@ public record TableLayout(
 
   /** Returns whether {@code columnName} ends in the word "id" or "key". */
   public static boolean isIdentifierName(String columnName) {
-    return IDENTIFIER_NAME.matcher(columnName).matches();
+    return Column.isIdentifierName(columnName);
   }
 
   public Column getColumn(int columnIndex) {
