@@ -211,6 +211,7 @@ final class AttemptSupervisor {
         workers,
         placement.partitionCount(),
         placement.maxReaderCount(),
+        placement.computeHashShares(),
         placement.scans(),
         costModel.computeInitialCpuNanos(placement),
         computePriorSeconds(),

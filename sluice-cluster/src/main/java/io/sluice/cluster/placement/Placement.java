@@ -1,6 +1,7 @@
 package io.sluice.cluster.placement;
 
 import io.sluice.cluster.membership.Member;
+import io.sluice.execution.exchange.HashShares;
 import io.sluice.execution.exchange.ScanPlacement;
 import io.sluice.runtime.scheduler.PriorityLevels;
 import io.sluice.storage.catalog.Split;
@@ -46,6 +47,12 @@ public record Placement(
    * @param splits by scan id
    */
   public record Share(Member worker, List<List<Split>> splits, long estimatedRowCount) {}
+
+  /** Returns how hash exchanges divide their keys among the workers, by their present speed. */
+  public HashShares computeHashShares() {
+    return HashShares.createForSlowdowns(
+        shares.stream().mapToDouble(share -> share.worker().getSlowdown().getFactor()).toArray());
+  }
 
   /**
    * Returns whether each worker prioritizes the attempt by its own CPU time alone. A light attempt

@@ -2,6 +2,7 @@ package io.sluice.cluster.protocol;
 
 import io.sluice.columnar.Value;
 import io.sluice.columnar.text.FormatSettings;
+import io.sluice.execution.exchange.HashShares;
 import io.sluice.execution.exchange.ScanPlacement;
 import io.sluice.runtime.memory.HeapRegions;
 import io.sluice.runtime.transport.NodeAddress;
@@ -27,6 +28,7 @@ public record AttemptDefinition(
     List<NodeAddress> workers,
     int partitionCount,
     int maxReaderCount,
+    HashShares hashShares,
     List<ScanPlacement> scans,
     long initialCpuNanos,
     byte priorSeconds,

@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.text.FormatSettings;
 import io.sluice.columnar.wire.WirePrimitives;
+import io.sluice.execution.exchange.HashShares;
 import io.sluice.execution.exchange.ScanPlacement;
 import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.storage.catalog.IndexedSnapshot;
@@ -56,6 +57,7 @@ public final class StartDecoder {
             input, () -> readEntry(input, NodeAddress.class, NodeAddress::decode)),
         input.readInt(),
         input.readInt(),
+        new HashShares(WirePrimitives.readBytes(input)),
         WirePrimitives.readList(
             input,
             () ->

@@ -115,6 +115,7 @@ public final class StartEncoder {
       }
     }
     output.writeInt(attempt.partitionCount()).writeInt(attempt.maxReaderCount());
+    WirePrimitives.writeBytes(output, attempt.hashShares().percents());
     WirePrimitives.writeList(
         output,
         attempt.scans(),

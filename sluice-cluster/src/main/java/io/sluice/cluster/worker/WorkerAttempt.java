@@ -422,7 +422,8 @@ final class WorkerAttempt implements InstanceListener {
             attempt.partitionCount(),
             attempt.maxReaderCount(),
             0,
-            attempt.scans());
+            attempt.scans(),
+            attempt.hashShares());
     exchanges =
         worker
             .getServices()

@@ -45,9 +45,10 @@ public final class ExchangeService {
       PartitionPlacement placement,
       QueryContext query,
       Consumer<QueryException> failureHandler) {
-    QueryExchanges exchanges = new QueryExchanges(this, attemptId, plan, query, failureHandler);
+    QueryExchanges exchanges =
+        new QueryExchanges(this, attemptId, plan, placement, query, failureHandler);
     try {
-      exchanges.openEnds(placement);
+      exchanges.openEnds();
     } catch (RuntimeException exception) {
       exchanges.close();
       throw exception;

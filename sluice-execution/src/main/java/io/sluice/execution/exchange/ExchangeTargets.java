@@ -32,6 +32,7 @@ final class ExchangeTargets {
 
   private final ExchangeDefinition definition;
   private final StageLocation consumers;
+  private final HashShares shares;
   private final @Nullable Inbox inbox;
   private final @Nullable FrameSender sender;
   private final Supplier<FrameEncoder> encoderFactory;
@@ -52,11 +53,13 @@ final class ExchangeTargets {
   ExchangeTargets(
       ExchangeDefinition definition,
       StageLocation consumers,
+      HashShares shares,
       @Nullable Inbox inbox,
       @Nullable FrameSender sender,
       Supplier<FrameEncoder> encoderFactory) {
     this.definition = definition;
     this.consumers = consumers;
+    this.shares = definition.isLocal() ? HashShares.EQUAL : shares;
     this.inbox = inbox;
     this.sender = sender;
     this.encoderFactory = encoderFactory;
@@ -78,6 +81,10 @@ final class ExchangeTargets {
 
   @Nullable FrameSender getSender() {
     return sender;
+  }
+
+  HashShares getHashShares() {
+    return shares;
   }
 
   int getGatheringPartition() {

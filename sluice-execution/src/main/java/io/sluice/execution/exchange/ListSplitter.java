@@ -11,6 +11,7 @@ import io.sluice.execution.spill.RowGrouper;
 import io.sluice.plan.Distribution;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.LongToIntFunction;
 
 /**
  * Divides the DISTINCT lists of partial states among partitions, as {@link
@@ -59,9 +60,11 @@ final class ListSplitter {
       Distribution.DistinctValues layout,
       int listIndex,
       int partitionCount,
+      HashShares shares,
       PartitionBuffer buffer) {
     BytesVector lists = (BytesVector) batch.getColumn(listIndex);
     grouper.setPartitionCount(partitionCount);
+    LongToIntFunction partitioner = hash -> shares.choosePartition(hash, partitionCount);
     Layout valueLayout = Objects.requireNonNull(layout.lists().get(listIndex));
     byte[] data = lists.getData();
     int row = 0;
@@ -88,7 +91,7 @@ final class ListSplitter {
                 lists.getOffset(row + 1),
                 count,
                 partitions,
-                partitionCount);
+                partitioner);
         Arrays.fill(valueRows, count, endCount, row);
         count = endCount;
         offset = valueOffsets[count];
@@ -125,7 +128,7 @@ final class ListSplitter {
       int endOffset,
       int startIndex,
       int[] partitions,
-      int partitionCount) {
+      LongToIntFunction partitioner) {
     int[] offsets = valueOffsets;
     int index = startIndex;
     int offset = startOffset;
@@ -136,7 +139,7 @@ final class ListSplitter {
           length == Long.BYTES
               ? VectorHasher.hashLong(LittleEndian.readLong(data, offset))
               : VectorHasher.hashBytes(data, offset, length);
-      partitions[index] = Partitioner.computePartition(hash, partitionCount);
+      partitions[index] = partitioner.applyAsInt(hash);
       offsets[index] = offset;
       offset += length;
     }

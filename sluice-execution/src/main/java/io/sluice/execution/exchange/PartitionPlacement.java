@@ -25,7 +25,8 @@ public record PartitionPlacement(
     int partitionCount,
     int maxReaderCount,
     int singleWorkerIndex,
-    List<ScanPlacement> scans) {
+    List<ScanPlacement> scans,
+    HashShares hashShares) {
   public PartitionPlacement {
     if (partitionCount < workers.size()) {
       throw new IllegalArgumentException(

@@ -25,6 +25,7 @@ final class Partitioner {
 
   private final ExchangeDefinition definition;
   private final ExchangeTargets targets;
+  private final HashShares shares;
   private final int partitionCount;
   private final @Nullable StringEncoder encoder;
 
@@ -38,19 +39,12 @@ final class Partitioner {
       ExchangeDefinition definition, ExchangeTargets targets, @Nullable StringEncoder encoder) {
     this.definition = definition;
     this.targets = targets;
+    this.shares = targets.getHashShares();
     this.partitionCount = targets.getPartitionCount();
     this.encoder = encoder;
     this.keptDictionaries = new Dictionary[definition.types().size()];
     this.mayKeepDictionaries = targets.getSender() == null && definition.keyIndexes().length > 0;
     this.nextPartition = Math.max(0, targets.getOwnIndex()) % partitionCount;
-  }
-
-  /**
-   * Returns the partition of {@code hash}. The hash is mixed again, so that the rows of a partition
-   * still differ in every bit that a hash table may use.
-   */
-  static int computePartition(long hash, int partitionCount) {
-    return (int) Math.unsignedMultiplyHigh(hash * 0xD6E8FEB86659FD93L, partitionCount);
   }
 
   /**
@@ -78,7 +72,10 @@ final class Partitioner {
     if (partitionCount > 1
         && definition.distinctValues() instanceof Distribution.DistinctValues layout) {
       for (int listIndex : layout.lists().keySet()) {
-        SCRATCH.get().splitter().splitLists(batch, layout, listIndex, partitionCount, buffer);
+        SCRATCH
+            .get()
+            .splitter()
+            .splitLists(batch, layout, listIndex, partitionCount, shares, buffer);
       }
       rows = ListSplitter.removeLists(batch, layout);
     }
@@ -114,7 +111,7 @@ final class Partitioner {
     long[] hashes = SCRATCH.get().hashes();
     VectorHasher.hashRows(batch, definition.keyIndexes(), hashes);
     for (int row = 0; row < rowCount; row++) {
-      partitions[startRow + row] = computePartition(hashes[row], partitionCount);
+      partitions[startRow + row] = shares.choosePartition(hashes[row], partitionCount);
     }
   }
 }

@@ -48,6 +48,7 @@ public final class QueryExchanges implements AutoCloseable {
 
   private final ExchangeService service;
   private final ExchangePlan plan;
+  private final PartitionPlacement placement;
   private final long attemptId;
   private final List<ExchangeDefinition> definitions;
   private final QueryContext query;
@@ -56,16 +57,17 @@ public final class QueryExchanges implements AutoCloseable {
   private final List<InstanceId> instances = new ArrayList<>();
   private final List<FrameSender> senders = new ArrayList<>();
   private final AtomicBoolean closed = new AtomicBoolean();
-  private int singleWorkerIndex;
 
   QueryExchanges(
       ExchangeService service,
       long attemptId,
       ExchangePlan plan,
+      PartitionPlacement placement,
       QueryContext query,
       Consumer<QueryException> failureHandler) {
     this.service = service;
     this.plan = plan;
+    this.placement = placement;
     this.attemptId = attemptId;
     this.definitions = plan.getDefinitions();
     this.query = query;
@@ -101,7 +103,12 @@ public final class QueryExchanges implements AutoCloseable {
    * instance of the stage calls this before its first row and its end, or none on any node does.
    */
   public void gatherOutput(int stageId) {
-    endsByStage.get(stageId).outputs.getFirst().getTargets().gatherRows(singleWorkerIndex);
+    endsByStage
+        .get(stageId)
+        .outputs
+        .getFirst()
+        .getTargets()
+        .gatherRows(placement.singleWorkerIndex());
   }
 
   /** See {@link FrameSender#probeLinks}. */
@@ -124,7 +131,7 @@ public final class QueryExchanges implements AutoCloseable {
     }
   }
 
-  void openEnds(PartitionPlacement placement) {
+  void openEnds() {
     int workerIndex = placement.workers().indexOf(service.getStreams().getLocalAddress());
     if (workerIndex < 0) {
       throw new IllegalArgumentException(
@@ -133,7 +140,6 @@ public final class QueryExchanges implements AutoCloseable {
               + " is not among workers="
               + placement.workers());
     }
-    singleWorkerIndex = placement.singleWorkerIndex();
     List<StageLocation> locations =
         plan.locateStages(
             placement,
@@ -305,6 +311,7 @@ public final class QueryExchanges implements AutoCloseable {
         new ExchangeTargets(
             definition,
             consumers,
+            placement.hashShares(),
             inbox,
             sender,
             () ->

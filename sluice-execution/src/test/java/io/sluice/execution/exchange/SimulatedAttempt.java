@@ -62,7 +62,9 @@ final class SimulatedAttempt {
             partitionCount,
             partitionCount,
             random.nextInt(workers.size()),
-            List.of());
+            List.of(),
+            HashShares.createForSlowdowns(
+                random.doubles(workers.size(), 0, random.nextBoolean() ? 1 : 6).toArray()));
     pendingWorkerCount = workers.size();
     for (SimulatedWorker worker : workers) {
       long delayNanos = random.nextLong(random.nextBoolean() ? 100_000 : 50_000_000);

@@ -9,6 +9,7 @@ import io.sluice.columnar.Column;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.text.FormatSettings;
+import io.sluice.execution.exchange.HashShares;
 import io.sluice.execution.exchange.ScanPlacement;
 import io.sluice.plan.Distribution;
 import io.sluice.plan.Expression;
@@ -77,6 +78,7 @@ class StartCodecTest {
             workers,
             4,
             2,
+            HashShares.createForSlowdowns(new double[] {1, 3}),
             List.of(new ScanPlacement(BitSet.valueOf(new long[] {5}), true)),
             1_000,
             (byte) 7,
