@@ -97,6 +97,7 @@ public final class CandidateSelection implements Operator {
   public void addInput(Batch summary) {
     excesses.ensureLength(CandidateSearch.BUCKET_COUNT);
     rows = arena.ensureBuffer(rows, summary.getRowCount());
+    ids = arena.ensureBuffer(ids, summary.getRowCount());
     long[] buckets = readColumn(summary, keyCount);
     long[] amounts = readColumn(summary, keyCount + 1);
     int stateCount = 0;
@@ -141,7 +142,6 @@ public final class CandidateSelection implements Operator {
   private boolean tryAddStates(Batch batch) {
     ColumnVector[] columns = new ColumnVector[keyCount];
     Arrays.setAll(columns, batch::getColumn);
-    ids = arena.ensureBuffer(ids, batch.getRowCount());
     if (!keys.insertKeys(columns, batch.getRowCount(), ids)) {
       return false;
     }
