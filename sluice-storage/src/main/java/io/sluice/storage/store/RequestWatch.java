@@ -30,7 +30,6 @@ final class RequestWatch {
   private final UsualTimes usualTimes;
   private final long byteCount;
   private volatile long receivedBytes;
-  private volatile long lastProgressNanos = System.nanoTime();
 
   @GuardedBy("this")
   private Runnable abortAction = () -> {};
@@ -96,11 +95,6 @@ final class RequestWatch {
   /** Called only by the reading thread. */
   void recordBytes(long totalBytes) {
     receivedBytes = totalBytes;
-    lastProgressNanos = System.nanoTime();
-  }
-
-  long getLastProgressNanos() {
-    return lastProgressNanos;
   }
 
   private synchronized void watchAttempt(Runnable action) {

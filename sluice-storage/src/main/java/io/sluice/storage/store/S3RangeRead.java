@@ -3,7 +3,9 @@ package io.sluice.storage.store;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -12,16 +14,26 @@ import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 
 /**
- * One read of a range, which resumes after a broken or slow reply. It has no deadline while bytes
- * arrive. One thread runs it.
+ * One read of a range, which resumes after a broken or slow reply. It has no deadline while it
+ * makes progress. One thread runs it.
  */
 final class S3RangeRead {
+  /** Fewer bytes are no progress, so that a trickle cannot hold a query for ever. */
+  private static final int PROGRESS_BYTES = 4 << 10;
+
+  private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(25);
+
   private final StoredObject object;
   private final long endPosition;
   private final long byteCount;
   private final Deque<ByteBuffer> targets = new ArrayDeque<>();
   private final RequestWatch watch;
   private long remainingBytes;
+
+  /** The value of {@link #remainingBytes} at {@link #lastProgressNanos}. */
+  private long progressBytes;
+
+  private volatile long lastProgressNanos = System.nanoTime();
 
   /**
    * @param targets heap buffers, whose positions do not move
@@ -33,13 +45,14 @@ final class S3RangeRead {
         .forEach(target -> this.targets.add(target.duplicate()));
     this.byteCount = targets.stream().mapToLong(ByteBuffer::remaining).sum();
     this.remainingBytes = byteCount;
+    this.progressBytes = byteCount;
     this.endPosition = position + byteCount;
     this.watch = new RequestWatch(usualTimes, byteCount);
   }
 
-  /** Returns when the read started, or last received a byte. Any thread may call this. */
+  /** Returns when the read started, or last made progress. Any thread may call this. */
   long getLastProgressNanos() {
-    return watch.getLastProgressNanos();
+    return lastProgressNanos;
   }
 
   /**
@@ -119,7 +132,21 @@ final class S3RangeRead {
       }
       remainingBytes -= count;
       watch.recordBytes(byteCount - remainingBytes);
+      checkProgress();
+    }
+  }
+
+  private void checkProgress() {
+    long nanos = System.nanoTime();
+    if (remainingBytes == 0 || progressBytes - remainingBytes >= PROGRESS_BYTES) {
+      progressBytes = remainingBytes;
+      lastProgressNanos = nanos;
       ReadProgress.recordOperation();
+    } else if (nanos - lastProgressNanos > PROGRESS_TIMEOUT.toNanos()) {
+      throw new UncheckedIOException(
+          new SocketTimeoutException(
+              "fewer than byte_count=%d have arrived in timeout_millis=%d"
+                  .formatted(PROGRESS_BYTES, PROGRESS_TIMEOUT.toMillis())));
     }
   }
 
