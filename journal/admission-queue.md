@@ -29,6 +29,12 @@ No moment may come at which all of 31 saturated workers have room, so the limits
 
 Those are single runs of `OverloadTest`, with eight simulated workers, where four clients get 35. With the first rule, a backlog that waited at several workers was admitted by the fastest of them.
 
+The later moves were first limited to three. A backlog moves as a whole, so between two slow workers it had used them up within seconds, and one worker then ran 14 attempts instead of 3.
+They are now unlimited, but only to a worker whose load its own queue cannot explain. Attempts on one worker therefore never cause them.
+
 ## Wrong predictions
 
 An attempt that outlasts its range frees it. A backlog of heavy queries that were predicted to be light would therefore all start within seconds. So a running attempt raises the prediction for its tenant and statement, and a query checks its range again in its turn.
+
+That still let about 90 of 100 simulated queries start, whose first prediction was 3,000 times too low: each range admits its share before they reach it. They then exceed the limits of the heavier ranges many times.
+The room for other tenants was at first a higher limit, which such a burst took. It is now a reserve with its own account.

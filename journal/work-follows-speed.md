@@ -37,3 +37,23 @@ Queries a second in `UnequalSpeedTest`: eight simulated workers, one of which ha
 | Moves, by a worker's own rows, with the final stages on the faster of two workers | 11.0 | 7.0 |
 
 The middle row had a smaller largest tenant. What remains is granularity: the slow worker's shard is as large as a worker's whole share, so its second owner has twice the work.
+
+## Under overload
+
+A queued query first kept the holders that it had on arrival, and counted as work in flight on all of them. That hid which worker it waited for. It now counts on none, and chooses its holders again in its turn.
+
+| A tenant with one shard on each of eight simulated workers | Equal workers | One of half the speed |
+|---|---|---|
+| 3 clients | 6.8 | 5.8 |
+| 101 clients, holders chosen on arrival | 7.0 | 3.8 |
+| 101 clients, holders chosen at the start | 7.3 | 6.0 |
+
+## The priority of exchange threads
+
+A worker's network threads run at nice 10, so that heavy shuffles [give way](isolation.md) to light queries. While the foreground threads are saturated, that also delays light queries on several workers.
+Four workers of one thread, each pinned to a core that it shared with the coordinator and the clients, served 16 clients of the dashboard workload and 3 with four forced partitions. The priority alternated in the same processes, which were still warming up.
+
+| Network threads | Median latency of the forced queries, divided by that of the others |
+|---|---|
+| Nice 10 | 5.1, 8.0, 6.1 |
+| Nice 1 | 2.0, 3.6, 4.1 |

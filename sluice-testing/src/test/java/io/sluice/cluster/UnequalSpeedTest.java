@@ -13,7 +13,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -22,73 +21,67 @@ import org.junit.jupiter.api.Test;
 class UnequalSpeedTest {
   private static final int WORKER_COUNT = 8;
   private static final Duration STEP_TIME = Duration.ofMillis(2);
-  private static final int LARGE_TENANT_ROW_COUNT = 52_000;
   private static final int ROW_COUNT = 128_000;
-  private static final Catalog CATALOG = createCatalog();
 
   /** Its volatile call prevents the reuse of partial results. */
   private static final String STATEMENT =
       "SELECT count(*) FROM events WHERE user_id + random() >= 0";
 
-  private static final String TENANT_QUERY = STATEMENT + " AND tenant_id = 1";
-
-  private final SimulatedCluster cluster =
-      new SimulatedCluster(2)
-          .setCatalog(CATALOG)
-          .setResources(64 << 20, 1, 256 << 10)
-          .startNodes(1, WORKER_COUNT);
+  private final SimulatedCluster cluster = new SimulatedCluster(2);
   private final Simulation simulation = cluster.getSimulation();
-
-  @BeforeEach
-  void equalizeWorkers() {
-    for (SimulatedCluster.Incarnation process : cluster.listProcesses()) {
-      process.host().setStepTime(STEP_TIME);
-    }
-    simulation.runFor(Duration.ofSeconds(3));
-  }
-
-  @Test
-  void measuresASlowWorkerAndMovesItsShards() {
-    ClosedLoop loop =
-        new ClosedLoop(cluster, TENANT_QUERY, Integer.toString(LARGE_TENANT_ROW_COUNT))
-            .addClients(3, "c0");
-    double healthyRate = measureRate(loop);
-    assertThat(listWorkers()).allMatch(worker -> worker.getSlowdown().getFactor() < 1.5);
-
-    cluster.getProcess("w2").host().setStepTime(STEP_TIME.multipliedBy(5));
-    double slowRate = measureRate(loop);
-
-    assertThat(slowRate).isGreaterThan(healthyRate / 2);
-    assertThat(listWorkers())
-        .filteredOn(worker -> worker.getSlowdown().getFactor() > 2)
-        .extracting(Member::getNodeId)
-        .containsExactly("w2");
-  }
 
   @Test
   void dividesAScanOfAllTenantsBySpeed() {
+    startNodes(52_000);
     ClosedLoop loop =
         new ClosedLoop(cluster, STATEMENT, Integer.toString(ROW_COUNT)).addClients(1, "c0");
-    double healthyRate = measureRate(loop);
+    double healthyRate = measureRate(loop, Duration.ofSeconds(1));
+    assertThat(listSlowWorkers()).isEmpty();
 
     cluster.getProcess("w2").host().setStepTime(STEP_TIME.multipliedBy(5));
-    double slowRate = measureRate(loop);
 
-    assertThat(slowRate).isGreaterThan(healthyRate / 2);
+    assertThat(measureRate(loop, Duration.ofSeconds(5))).isGreaterThan(healthyRate / 2);
+    assertThat(listSlowWorkers()).containsExactly("w2");
   }
 
-  private double measureRate(ClosedLoop loop) {
-    simulation.runFor(Duration.ofSeconds(4));
+  /** Each worker has one shard, so only the backlog tells which queries should move it. */
+  @Test
+  void relievesAWorkerOfHalfTheSpeedUnderOverload() {
+    startNodes(ROW_COUNT);
+    ClosedLoop loop =
+        new ClosedLoop(cluster, STATEMENT + " AND tenant_id = 1", Integer.toString(ROW_COUNT))
+            .addClients(2, "c0");
+    double healthyRate = measureRate(loop, Duration.ofSeconds(6));
+
+    loop.addClients(100, "c0");
+    cluster.getProcess("w2").host().setStepTime(STEP_TIME.multipliedBy(2));
+
+    double rate = measureRate(loop, Duration.ofSeconds(8));
+    assertThat(rate).isGreaterThan(0.65 * healthyRate);
+  }
+
+  private void startNodes(int largeTenantRowCount) {
+    cluster.setCatalog(createCatalog(largeTenantRowCount)).setResources(64 << 20, 1, 256 << 10);
+    cluster.startNodes(1, WORKER_COUNT);
+    cluster.listProcesses().forEach(process -> process.host().setStepTime(STEP_TIME));
+    simulation.runFor(Duration.ofSeconds(3));
+  }
+
+  private double measureRate(ClosedLoop loop, Duration warmUpTime) {
+    simulation.runFor(warmUpTime);
     loop.resetMeasurement();
-    simulation.runFor(Duration.ofSeconds(4));
+    simulation.runFor(Duration.ofSeconds(8));
     return loop.computeRate();
   }
 
-  private List<Member> listWorkers() {
-    return cluster.getProcess("c0").node().getClusterView().workers().listWorkers();
+  private List<String> listSlowWorkers() {
+    return cluster.getProcess("c0").node().getClusterView().workers().listWorkers().stream()
+        .filter(worker -> worker.getSlowdown().getFactor() > 1.5)
+        .map(Member::getNodeId)
+        .toList();
   }
 
-  private static Catalog createCatalog() {
+  private static Catalog createCatalog(int largeTenantRowCount) {
     MemoryCatalog catalog = new MemoryCatalog("tenant_id");
     catalog.putTable(
         "events",
@@ -96,7 +89,7 @@ class UnequalSpeedTest {
         IntStream.range(0, ROW_COUNT)
             .mapToObj(row ->
                 List.<Value>of(
-                    Value.fromLong(row < LARGE_TENANT_ROW_COUNT ? 1 : 2 + row / 500),
+                    Value.fromLong(row < largeTenantRowCount ? 1 : 2 + row / 500),
                     Value.fromLong(row * 31L % 10_007)))
             .toList(),
         1_000);

@@ -26,11 +26,6 @@ import org.jspecify.annotations.Nullable;
  * one that waits for its client does not count.
  */
 public final class AdmissionQueue {
-  /** After its first move, an attempt moves only to a worker of this utilization. */
-  private static final double MAX_OVERDRAWN_UTILIZATION = 2;
-
-  private static final int MAX_MOVE_COUNT = 4;
-
   private final Executor grantExecutor;
 
   /** By node id. */
@@ -222,7 +217,7 @@ public final class AdmissionQueue {
       while (queue.hasWaitingTickets() && queue.pollTicket(tenants) instanceof Ticket ticket) {
         if (findFullestQueue(ticket, other -> mustMoveTo(ticket, other))
             instanceof LevelQueue fullestQueue) {
-          ticket.moveCount++;
+          ticket.hasMoved = true;
           fullestQueue.addWaitingTicket(ticket);
         } else {
           waitingCount--;
@@ -235,10 +230,7 @@ public final class AdmissionQueue {
 
   /** The later moves keep a backlog that waits at a fast worker from overloading a slow one. */
   private static boolean mustMoveTo(Ticket ticket, LevelQueue queue) {
-    return ticket.moveCount == 0
-        ? !queue.admitsTenant(ticket.demand.tenant())
-        : ticket.moveCount < MAX_MOVE_COUNT
-            && queue.computeUtilization() >= MAX_OVERDRAWN_UTILIZATION;
+    return (!ticket.hasMoved || queue.isOverdrawn()) && !queue.admitsTenant(ticket.demand.tenant());
   }
 
   private static @Nullable LevelQueue findFullestQueue(
@@ -259,6 +251,8 @@ public final class AdmissionQueue {
     ticket.hasBacklog = ticket.isShort() && queue.hasBacklog(ticket.demand.tenant());
     ticket.isGranted = true;
     for (Ticket.Part part : ticket.parts) {
+      LevelQueue partQueue = ticket.getQueue(part);
+      part.reserveQueue = partQueue.needsReserve(ticket.demand.tenant()) ? partQueue : null;
       updateCharge(ticket, part);
     }
   }

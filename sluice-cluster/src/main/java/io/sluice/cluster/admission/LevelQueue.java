@@ -33,10 +33,11 @@ final class LevelQueue {
   /** More operator state adds no throughput, and evicts the cache. */
   private static final int POOL_DIVISOR = 5;
 
-  /** A tenant below this utilization of its own is admitted up to {@link #RESERVE_UTILIZATION}. */
+  /** A tenant below this utilization of its own may use the reserve. */
   private static final double SMALL_TENANT_UTILIZATION = 0.25;
 
-  private static final double RESERVE_UTILIZATION = 1.5;
+  /** The reserve comes on top of the limits, however far other attempts exceed them. */
+  private static final double RESERVE_UTILIZATION = 0.5;
 
   /** A tenant with more attempts than this and those for each thread has a backlog. */
   private static final int BASE_BACKLOG_COUNT = 40;
@@ -47,6 +48,9 @@ final class LevelQueue {
 
   /** This coordinator's attempts. */
   final Load load = new Load();
+
+  /** The part of that which was admitted into the reserve. */
+  private final Load reserveLoad = new Load();
 
   /** Those of the other coordinators, as they have last reported. */
   private final Load peerLoad = new Load();
@@ -178,12 +182,31 @@ final class LevelQueue {
 
   /** The floods of a few tenants thus leave room, so that the others' attempts never queue. */
   boolean admitsTenant(String tenant) {
-    double utilization = computeUtilization();
-    return utilization < 1
-        || (utilization < RESERVE_UTILIZATION
-            && !(tenantLoads.get(tenant) instanceof Load own
-                && (own.cpuNanos >= SMALL_TENANT_UTILIZATION * computeCpuLimit()
-                    || own.memoryBytes >= SMALL_TENANT_UTILIZATION * computeMemoryLimit())));
+    return computeUtilization() < 1
+        || (isSmallTenant(tenant) && isBelow(reserveLoad, RESERVE_UTILIZATION));
+  }
+
+  /**
+   * Returns whether the CPU load exceeds what the attempts that have their turns here can reach.
+   */
+  boolean isOverdrawn() {
+    long maxChargeNanos = worker.description.threadCount() * MAX_PARTITION_CHARGE_NANOS;
+    return level != AttemptDemand.UNBOUNDED_LEVEL
+        && (double) (load.cpuNanos - reserveLoad.cpuNanos - maxChargeNanos) >= computeCpuLimit();
+  }
+
+  /** Returns whether an attempt of {@code tenant} that starts now is charged to the reserve. */
+  boolean needsReserve(String tenant) {
+    return computeUtilization() >= 1 && isSmallTenant(tenant);
+  }
+
+  private boolean isSmallTenant(String tenant) {
+    return !(tenantLoads.get(tenant) instanceof Load own) || isBelow(own, SMALL_TENANT_UTILIZATION);
+  }
+
+  private boolean isBelow(Load partialLoad, double utilization) {
+    return (double) partialLoad.cpuNanos < utilization * computeCpuLimit()
+        && (double) partialLoad.memoryBytes < utilization * computeMemoryLimit();
   }
 
   private double computeCpuLimit() {
@@ -206,6 +229,9 @@ final class LevelQueue {
 
   private void changeLoad(String tenant, Ticket.Part part, int sign) {
     load.addCharge(sign * part.chargedNanos, sign * part.chargedBytes, sign);
+    if (part.reserveQueue == this) {
+      reserveLoad.addCharge(sign * part.chargedNanos, sign * part.chargedBytes, sign);
+    }
     Load own = tenantLoads.computeIfAbsent(tenant, _ -> new Load());
     own.addCharge(sign * part.chargedNanos, sign * part.chargedBytes, sign);
     if (own.attemptCount == 0) {

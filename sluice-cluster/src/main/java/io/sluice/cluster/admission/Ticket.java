@@ -23,6 +23,9 @@ public final class Ticket {
     /** The queue that counts the part, or null if none does. */
     @Nullable LevelQueue chargedQueue;
 
+    /** The queue whose reserve has admitted the part, or null. */
+    @Nullable LevelQueue reserveQueue;
+
     long chargedNanos;
     long chargedBytes;
 
@@ -40,8 +43,8 @@ public final class Ticket {
   /** Null unless the ticket waits. */
   @Nullable LevelQueue waitQueue;
 
-  /** How often it has had its turn at one worker while another lacked room. */
-  int moveCount;
+  /** Whether it has had its turn at one worker while another lacked room. */
+  boolean hasMoved;
 
   boolean isClientBlocked;
 

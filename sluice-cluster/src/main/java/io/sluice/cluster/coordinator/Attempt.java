@@ -152,6 +152,7 @@ final class Attempt {
       return true;
     }
     state = state.transitionTo(State.QUEUED);
+    load.setQueued(true);
     context.attempts().put(attemptId, this);
     // A worker may have failed between the placement and the registration.
     submitAction(this::checkQueuedWorkers);
@@ -161,6 +162,7 @@ final class Attempt {
   /** Acquires {@code newReservations}, if any, and then starts the workers. */
   void beginAttempt(@Nullable MemoryReservations newReservations) {
     reservations = newReservations;
+    load.setQueued(false);
     context.attempts().put(attemptId, this);
     if (newReservations == null) {
       startWorkers();

@@ -34,7 +34,7 @@ final class AttemptLoad {
     this.placement = placement;
     this.states = new State[placement.shares().size()];
     this.interactiveWork = placement.isInteractive() ? costModel.predictWork(placement) : null;
-    this.level = costModel.predictLevel(placement);
+    this.level = costModel.predictLevel(placement.countRows(), states.length);
     Arrays.fill(states, State.RUNNABLE);
     placement.shares().forEach(share -> share.worker().addAttempts(1));
     addToAllWorkers(1);
@@ -43,11 +43,22 @@ final class AttemptLoad {
   /** Applies one worker's report. {@code totalCpuNanos} is the sum of all reports. */
   void recordProgress(int workerIndex, boolean isRunnable, long totalCpuNanos) {
     setState(workerIndex, isRunnable ? State.RUNNABLE : State.WAITING);
-    int reachedLevel = PriorityLevels.computeLevel(placement.computePriorityNanos(totalCpuNanos));
+    int reachedLevel =
+        PriorityLevels.computeLevel(Placement.computePriorityNanos(totalCpuNanos, states.length));
     if (reachedLevel > level) {
       addToAllWorkers(-1);
       level = reachedLevel;
       addToAllWorkers(1);
+    }
+  }
+
+  /**
+   * Records whether the attempt waits for its turn. One on several workers then counts on none: it
+   * would hide the difference between the worker that it waits for and the others.
+   */
+  void setQueued(boolean isQueued) {
+    for (int index = 0; index < states.length && states.length > 1; index++) {
+      setState(index, isQueued ? State.WAITING : State.RUNNABLE);
     }
   }
 

@@ -3,7 +3,6 @@ package io.sluice.cluster.coordinator;
 import io.sluice.cluster.api.ClientMemory;
 import io.sluice.cluster.membership.ClusterView;
 import io.sluice.cluster.membership.Member;
-import io.sluice.cluster.membership.WorkerRing;
 import io.sluice.cluster.placement.CostModel;
 import io.sluice.cluster.placement.Placement;
 import io.sluice.cluster.placement.PrunedQuery;
@@ -274,7 +273,7 @@ final class AttemptSupervisor {
     }
     admission.recordRefusal(attempt);
     if (!wasCommitted) {
-      replaceRefusedAttempt(attempt);
+      replaceAdmittedAttempt(attempt, attempt.getPlacement());
       return;
     }
     removeAttempt(attempt);
@@ -482,26 +481,31 @@ final class AttemptSupervisor {
 
   /** Starts {@code attempt}, whose turn has come, unless its placement or level is outdated. */
   void handleTurn(Attempt attempt) {
-    if (hasOutdatedWorker(attempt)
+    ClusterView view = context.membership().getView();
+    if (hasOutdatedWorker(attempt, view)
         || !attempt.getCharge().tryReviseDemand(admission.predictDemand(attempt.getPlacement()))) {
       requeueAttempt(attempt);
+      return;
+    }
+    admissionWait.endWait(true);
+    if (query.pruned().spansShards()) {
+      // The holders were chosen for the load at the start of the wait.
+      replaceAdmittedAttempt(attempt, placeAttempt(view));
     } else {
-      admissionWait.endWait(true);
       beginAdmittedAttempt(attempt);
     }
   }
 
   /** Moves {@code attempt}, which waits for its turn, away from workers that get no attempts. */
   void checkQueuedAttempt(Attempt attempt) {
-    if (hasOutdatedWorker(attempt)) {
+    if (hasOutdatedWorker(attempt, context.membership().getView())) {
       requeueAttempt(attempt);
     }
   }
 
-  private boolean hasOutdatedWorker(Attempt attempt) {
-    WorkerRing workers = context.membership().getView().workers();
+  private static boolean hasOutdatedWorker(Attempt attempt, ClusterView view) {
     return !attempt.getPlacement().shares().stream()
-        .allMatch(share -> workers.containsWorker(share.worker()));
+        .allMatch(share -> view.workers().containsWorker(share.worker()));
   }
 
   /** The query keeps its age, and so its position among those of its tenant. */
@@ -526,10 +530,10 @@ final class AttemptSupervisor {
     }
   }
 
-  /** The new attempt is charged first, so that no other takes the capacity of the refused one. */
-  private void replaceRefusedAttempt(Attempt refused) {
-    Attempt attempt = createAdmittedAttempt(refused.getPlacement());
-    removeAttempt(refused);
+  /** The new attempt is charged first, so that no other takes the capacity of the previous one. */
+  private void replaceAdmittedAttempt(Attempt previous, Placement placement) {
+    Attempt attempt = createAdmittedAttempt(placement);
+    removeAttempt(previous);
     beginAdmittedAttempt(attempt);
   }
 

@@ -137,13 +137,9 @@ public final class CostModel {
   }
 
   /** Returns the priority level at which an interactive attempt of {@code rowCount} rows ends. */
-  public int predictLevel(long rowCount) {
-    return PriorityLevels.computeLevel(predictInteractiveCpuNanos(rowCount));
-  }
-
-  /** Returns the priority level at which an interactive attempt ends. */
-  public int predictLevel(Placement placement) {
-    return PriorityLevels.computeLevel(predictPriorityCpuNanos(placement));
+  public int predictLevel(long rowCount, int workerCount) {
+    return PriorityLevels.computeLevel(
+        Placement.computePriorityNanos(predictInteractiveCpuNanos(rowCount), workerCount));
   }
 
   /** Returns the cost of one of the statement's rows, in ordinary rows. */
@@ -197,7 +193,8 @@ public final class CostModel {
 
   /** Returns the CPU time that will count toward the priority of an interactive attempt. */
   private long predictPriorityCpuNanos(Placement placement) {
-    return placement.computePriorityNanos(predictInteractiveCpuNanos(placement.countRows()));
+    return Placement.computePriorityNanos(
+        predictInteractiveCpuNanos(placement.countRows()), placement.shares().size());
   }
 
   private long predictInteractiveCpuNanos(long rowCount) {

@@ -27,6 +27,9 @@ final class HolderBalancer {
   /** Backlogs of equal workers vary by chance, and a move would not shorten them for long. */
   private static final double TARGET_BACKLOG_FACTOR = 2;
 
+  /** On average, half of the work in flight is done. */
+  private static final double REMAINING_SHARE = 0.5;
+
   /** One unit of the query. */
   static final class Unit {
     final long key;
@@ -135,6 +138,7 @@ final class HolderBalancer {
         worker,
         _ ->
             new WorkerPlan(
-                worker.getSlowdown().getFactor(), (double) backlogs.applyAsLong(worker)));
+                worker.getSlowdown().getFactor(),
+                REMAINING_SHARE * (double) backlogs.applyAsLong(worker)));
   }
 }

@@ -67,9 +67,8 @@ record Parallelism(
 
   /** Returns the priority level at which the attempt is expected to end on each worker. */
   int predictLevel() {
-    long rowCount = query.estimatedRowCount() / (Placement.isWide(ownerCount) ? ownerCount : 1);
     return isInteractive()
-        ? query.statement().getCostModel().predictLevel(rowCount)
+        ? query.statement().getCostModel().predictLevel(query.estimatedRowCount(), ownerCount)
         : PriorityLevels.LOWEST;
   }
 

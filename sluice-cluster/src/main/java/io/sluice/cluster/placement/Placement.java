@@ -60,9 +60,7 @@ public record Placement(
    * always has other work.
    */
   public boolean usesLocalPriority(long totalCpuNanos) {
-    return isInteractive
-        && isWide(shares.size())
-        && scaleCpuNanos(totalCpuNanos) < PriorityLevels.MAX_LIGHT_CPU_NANOS;
+    return isInteractive && isWideAndLight(totalCpuNanos, shares.size());
   }
 
   /**
@@ -70,16 +68,27 @@ public record Placement(
    * of 100 workers 50 ms burdens them no more than the same on four.
    */
   public long scaleCpuNanos(long totalCpuNanos) {
-    return isWide(shares.size())
-        ? totalCpuNanos / shares.size() * REFERENCE_WORKER_COUNT
+    return scaleCpuNanos(totalCpuNanos, shares.size());
+  }
+
+  private static long scaleCpuNanos(long totalCpuNanos, int workerCount) {
+    return isWide(workerCount)
+        ? totalCpuNanos / workerCount * REFERENCE_WORKER_COUNT
         : totalCpuNanos;
   }
 
-  /** Returns the CPU time that sets the attempt's priority on a worker with a mean share. */
-  public long computePriorityNanos(long totalCpuNanos) {
-    return usesLocalPriority(totalCpuNanos)
-        ? totalCpuNanos / shares.size()
-        : scaleCpuNanos(totalCpuNanos);
+  /**
+   * Returns the CPU time that sets an interactive attempt's priority on a worker with a mean share.
+   */
+  public static long computePriorityNanos(long totalCpuNanos, int workerCount) {
+    return isWideAndLight(totalCpuNanos, workerCount)
+        ? totalCpuNanos / workerCount
+        : scaleCpuNanos(totalCpuNanos, workerCount);
+  }
+
+  private static boolean isWideAndLight(long totalCpuNanos, int workerCount) {
+    return isWide(workerCount)
+        && scaleCpuNanos(totalCpuNanos, workerCount) < PriorityLevels.MAX_LIGHT_CPU_NANOS;
   }
 
   /** Returns whether an attempt on {@code workerCount} workers is classified by their shares. */

@@ -42,7 +42,7 @@ public record PrunedQuery(
   }
 
   /** Returns whether the query reads a shard, and rows of its table that another unit holds. */
-  boolean spansShards() {
+  public boolean spansShards() {
     for (List<Split> scanSplits : splits) {
       if (scanSplits.size() > 1
           && scanSplits.stream().anyMatch(split -> split.findShard() != null)) {

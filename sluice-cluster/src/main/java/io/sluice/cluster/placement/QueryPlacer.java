@@ -4,6 +4,7 @@ import io.sluice.cluster.balance.TenantTraffic;
 import io.sluice.cluster.membership.ClusterView;
 import io.sluice.cluster.membership.Member;
 import io.sluice.cluster.membership.WorkerRing;
+import io.sluice.runtime.scheduler.PriorityLevels;
 import io.sluice.sql.stage.Topology;
 import io.sluice.sql.stage.Topology.ShardUse;
 import io.sluice.storage.catalog.Split;
@@ -152,8 +153,8 @@ public final class QueryPlacer {
       owners.spreadHotUnits((key, rowCount) ->
           ring.getWorker(ranges.chooseStartIndex(key, rowCount, view, ring, 1, randomBits ^ key)));
     }
-    // The work in flight has ended long before a heavy attempt does.
-    int level = parallelism.predictLevel();
+    // Equal queries differ by a level. All that work has ended long before a heavy attempt does.
+    int level = Math.min(parallelism.predictLevel() + 1, PriorityLevels.LOWEST);
     HolderBalancer balancer =
         new HolderBalancer(
             query.statement().getCostModel().getWorkPerRow(),

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class AdmissionQueueTest {
@@ -70,6 +71,16 @@ class AdmissionQueueTest {
   }
 
   @Test
+  void keepsThatRoomBesideAttemptsThatHaveOutlastedALighterLevel() {
+    requestMany(50, "a", TINY_NANOS, 0)
+        .forEach(ticket -> queue.recordUsage(ticket, 0, true, POOL_BYTES / 50, LARGE_NANOS));
+
+    assertThat(Stream.of("a", "b", "c", "d", "e"))
+        .map(tenant -> request(tenant, LARGE_NANOS, 0, FIRST).hasWaited())
+        .containsExactly(true, false, false, false, true);
+  }
+
+  @Test
   void dividesAWorkerAmongWaitingTenantsByWeight() {
     queue.setTenantPolicy(new TenantPolicy(Map.of("b", 2.0), Map.of(), Map.of()));
     List<Ticket> holders = requestMany(6, "c", LARGE_NANOS, 0);
@@ -97,6 +108,23 @@ class AdmissionQueueTest {
     assertThat(countGranted(second)).isEqualTo(6);
     queue.releaseTicket(first.get(1));
     assertThat(request("a", LARGE_NANOS, 0, FIRST).hasWaited()).isTrue();
+  }
+
+  @Test
+  void followsOverdraftsUnlessItsTenantMayUseTheReserve() {
+    List<Ticket> first = requestMany(6, "a", LARGE_NANOS, 0);
+    Ticket wide = request("a", LARGE_NANOS, 0, FIRST, SECOND);
+    List<Ticket> second =
+        IntStream.range(0, 6).mapToObj(_ -> request("a", LARGE_NANOS, 0, SECOND)).toList();
+    queue.releaseTicket(first.getFirst());
+    IntStream.range(0, 10)
+        .forEach(_ -> queue.forceAdmission(createDemand("b", LARGE_NANOS, 0, FIRST)));
+
+    queue.releaseTicket(second.getFirst());
+    assertThat(wide.isGranted).isFalse();
+
+    first.forEach(queue::releaseTicket);
+    assertThat(wide.isGranted).isTrue();
   }
 
   @Test

@@ -164,7 +164,7 @@ class QueryPlacerTest {
     IntStream.range(0, 20)
         .forEach(_ -> model.recordCompletion(TENANT, wide, 400_000_000, 400_000_000, ALL_ROWS));
 
-    assertThat(model.predictLevel(2_000_000))
+    assertThat(model.predictLevel(2_000_000, 1))
         .isGreaterThanOrEqualTo(PriorityLevels.FIRST_BACKGROUND);
     assertThat(model.computeInitialCpuNanos(wide))
         .isPositive()
