@@ -21,6 +21,7 @@
     <module>sluice-sql</module>
     <module>sluice-cluster</module>
     <module>sluice-testing</module>
+    <module>sluice-ingest</module>
     <module>sluice-server</module>
     <module>sluice-bench</module>
   </modules>

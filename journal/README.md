@@ -146,3 +146,4 @@ Each file records one decision: its problem, the options with their figures, and
 - [`set_config` does not affect its own statement](set-config-evaluation-order.md)
 - [Each query's critical path, and its CPU time](critical-path.md)
 - [Sums by shape, and the causes of the p99](statement-statistics.md)
+- [Committing ingested rows exactly once](ingestion.md)

@@ -37,8 +37,13 @@ public final class ClientMemory {
 
   /** Creates the limit on results and requests, which are reserved from {@code pool}. */
   public ClientMemory(MemoryPool pool) {
-    this.description = "unread results and open requests";
-    this.limitBytes = pool.getCapacityBytes() / POOL_DIVISOR;
+    this("unread results and open requests", pool.getCapacityBytes() / POOL_DIVISOR, pool);
+  }
+
+  /** Creates another limit whose bytes are reserved from {@code pool}. */
+  public ClientMemory(String description, long limitBytes, MemoryPool pool) {
+    this.description = description;
+    this.limitBytes = limitBytes;
     this.poolMemory = pool.createQueryMemory().createAccount();
   }
 

@@ -52,6 +52,15 @@ public interface QueryService {
    */
   CompletableFuture<Boolean> cancelBackend(int processId, byte[] secretKey);
 
+  /** Makes all coordinators refresh a table that this node has written. */
+  void announceCommit(String tableName);
+
+  /**
+   * Completes when this coordinator's queries see the earlier commits to a table, or after a few
+   * seconds. It never fails.
+   */
+  CompletableFuture<?> awaitCommit(String tableName);
+
   /** Returns the nodes that this coordinator knows, itself included. */
   List<NodeSnapshot> listNodes();
 

@@ -79,6 +79,11 @@ public final class PublishedCatalog implements Catalog {
   }
 
   @Override
+  public CompletableFuture<?> refreshChangedTable(String tableName) {
+    return source.refreshChangedTable(tableName);
+  }
+
+  @Override
   public void distrustWriter(StatisticsContradiction contradiction) {
     source.distrustWriter(contradiction);
   }

@@ -80,6 +80,7 @@ public final class Coordinator implements QueryService {
 
   private final CoordinatorContext context;
   private final SignalRouter signals;
+  private final CommitAnnouncer commits;
   private final LostNodes lostNodes;
   private final Balancer balancer;
   private final PeerLoads peerLoads;
@@ -135,6 +136,7 @@ public final class Coordinator implements QueryService {
     balancer =
         new Balancer(
             runtime, settings, catalog, context.membership(), context.placer().getTraffic());
+    commits = new CommitAnnouncer(context, catalog, calls);
     signals = new SignalRouter(context, calls, lostNodes);
     inspector = new ClusterInspector(context, calls, lostNodes);
     systemTables = new SystemTables(context, inspector);
@@ -160,6 +162,7 @@ public final class Coordinator implements QueryService {
         RevokeMessage.TYPE,
         (_, revoke) -> routeToAttempt(revoke.attemptId(), Attempt::handleRevocation));
     signals.registerProcedures();
+    commits.registerProcedures();
     inspector.registerProcedures();
     context.membership().startProbing();
     balancer.startBalancing();
@@ -369,6 +372,16 @@ public final class Coordinator implements QueryService {
   public CompletableFuture<Boolean> cancelBackend(int processId, byte[] secretKey) {
     return signals.routeSignal(
         new Signal(Signal.Kind.CANCEL_BACKEND, processId, AccessScope.UNRESTRICTED, secretKey));
+  }
+
+  @Override
+  public void announceCommit(String tableName) {
+    commits.announceCommit(tableName);
+  }
+
+  @Override
+  public CompletableFuture<?> awaitCommit(String tableName) {
+    return commits.awaitCommit(tableName);
   }
 
   @Override

@@ -70,6 +70,10 @@ public record Procedure<A, R>(String name, Codec<A> argumentCodec, Codec<R> resu
       new Procedure<>(
           "find_credential", createJsonCodec(String.class), createJsonCodec(CredentialSet[].class));
 
+  /** Makes a coordinator refresh the table with a name. The result is ignored. */
+  public static final Procedure<String, Boolean> ANNOUNCE_COMMIT =
+      new Procedure<>("announce_commit", createJsonCodec(String.class), BOOLEAN_CODEC);
+
   /** The wire form of an argument or a result. */
   public record Codec<T>(BiConsumer<T, ByteBuf> writer, Function<ByteBuf, T> reader) {
     byte[] encodeValue(T value) {

@@ -89,7 +89,12 @@ public enum SqlState {
   CONFIG_FILE_ERROR("F0000", false),
   INTERNAL_ERROR("XX000", false),
   DATA_CORRUPTED("XX001", false),
-  INDEX_CORRUPTED("XX002", true);
+  INDEX_CORRUPTED("XX002", true),
+  BAD_COPY_FILE_FORMAT("22P04", false),
+  NOT_NULL_VIOLATION("23502", false),
+  UNIQUE_VIOLATION("23505", false),
+  STATEMENT_COMPLETION_UNKNOWN("40003", false),
+  DUPLICATE_TABLE("42P07", false);
 
   private final String code;
   private final boolean retryable;

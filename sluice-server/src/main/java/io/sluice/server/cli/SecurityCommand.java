@@ -103,12 +103,15 @@ final class SecurityCommand {
         });
   }
 
-  @Command(name = "set-user", description = "Adds a user, or replaces one's password and tenant.")
+  @Command(
+      name = "set-user",
+      description = "Adds a user, or replaces one's password, tenant and rights.")
   void setUser(
       @Mixin DirectoryOptions options,
       @Parameters(paramLabel = "NAME") String name,
       @Option(names = "--tenant", paramLabel = "VALUE", description = "Binds the user to a tenant.")
           @Nullable String tenant,
+      @Option(names = "--may-ingest", description = "Lets the user write rows.") boolean mayIngest,
       @Option(
               names = "--password-file",
               paramLabel = "FILE",
@@ -131,7 +134,7 @@ final class SecurityCommand {
     options
         .createEditor()
         .setUser(
-            new User(name, tenant),
+            new User(name, tenant, mayIngest),
             password,
             () -> {
               // A password that cannot be printed must not replace the previous one.

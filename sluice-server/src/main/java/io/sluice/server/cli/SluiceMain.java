@@ -32,6 +32,7 @@ import picocli.CommandLine.ScopeType;
       ClusterCommand.class,
       QueryCommand.class,
       IndexCommand.class,
+      TableCommand.class,
       SecurityCommand.class,
       AotCacheCommand.class
     })

@@ -37,6 +37,19 @@ public final class CommonOptions extends DataOptions {
           "A directory or s3://bucket/prefix with views/, users.json and tenant-limits.json.")
   public @Nullable String sharedConfigLocation;
 
+  /**
+   * Lets coordinators take rows and maintain their tables. Off by default because a node then
+   * writes to its data locations (journal/ingestion.md); turn it on for tables of {@code sluice
+   * table}.
+   */
+  @Option(
+      names = "--ingest",
+      arity = "0..1",
+      fallbackValue = "true",
+      paramLabel = "BOOLEAN",
+      description = "Lets coordinators write the tables that 'sluice table' has created.")
+  public boolean ingests;
+
   @Option(
       names = "--refresh-interval",
       paramLabel = "DURATION",

@@ -6,13 +6,12 @@ import io.sluice.storage.StorageConfig;
 import io.sluice.storage.disk.DiskTier;
 import io.sluice.storage.store.S3Config;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Access to S3 and Iceberg tables, and the disk tier of the segment cache. */
@@ -20,38 +19,7 @@ public final class StorageOptions {
   private static final int DISK_CACHE_BYTES_PER_MEMORY_BYTE = 8;
   private static final int FREE_SPACE_DIVISOR = 3;
 
-  @Option(
-      names = "--s3-endpoint",
-      paramLabel = "URL",
-      description = "An S3-compatible server. Default: AWS.")
-  @Nullable URI s3Endpoint;
-
-  @Option(
-      names = "--s3-region",
-      paramLabel = "NAME",
-      description = "Default: AWS_REGION, AWS_DEFAULT_REGION, the AWS profile, or us-east-1.")
-  @Nullable String s3Region;
-
-  @Option(
-      names = "--s3-public-buckets",
-      paramLabel = "NAME",
-      split = OptionSources.LIST_SEPARATOR,
-      splitSynopsisLabel = ",",
-      description = "Buckets that are read without credentials.")
-  List<String> publicBuckets = List.of();
-
-  /**
-   * Gives S3 credentials without stored keys. Off by default because the node would contact a
-   * metadata address that nobody configured, and adopt its host's role (journal/operation.md); turn
-   * it on where EC2, ECS or EKS supplies a role for Sluice.
-   */
-  @Option(
-      names = "--s3-instance-role",
-      arity = "0..1",
-      fallbackValue = "true",
-      paramLabel = "BOOLEAN",
-      description = "Also takes S3 credentials from the container or instance metadata service.")
-  boolean usesInstanceRole;
+  @Mixin public S3Options s3 = new S3Options();
 
   @Option(
       names = "--iceberg-guess-version",
@@ -146,7 +114,7 @@ public final class StorageOptions {
   }
 
   S3Config createS3Config() {
-    return new S3Config(s3Endpoint, s3Region, usesInstanceRole, null, Set.copyOf(publicBuckets));
+    return s3.createS3Config();
   }
 
   /** The cache of an earlier process counts as free space, or each restart would shrink it. */

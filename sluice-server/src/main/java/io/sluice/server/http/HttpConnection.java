@@ -7,6 +7,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
@@ -58,6 +59,9 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   /** The owner of the current body's reservation, or null if it needs none. */
   private @Nullable String bodyOwner;
+
+  /** Takes the body of the current request instead, if that has rows. */
+  private @Nullable RowUpload upload;
 
   private boolean isAuthenticating;
   private @Nullable HttpRequest request;
@@ -247,7 +251,12 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (message instanceof HttpContent content) {
       appendBody(content.content());
     }
-    if (message instanceof LastHttpContent) {
+    if (message instanceof LastHttpContent && upload instanceof RowUpload complete) {
+      upload = null;
+      request = null;
+      response = router.createResponse(socket, head);
+      router.finishUpload(complete, response);
+    } else if (message instanceof LastHttpContent) {
       byte[] content = ByteBufUtil.getBytes(body);
       releaseBody();
       request = null;
@@ -257,6 +266,17 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void handleHead(HttpRequest head) {
+    if (RowUpload.matchesUri(head.uri()) && !head.method().equals(HttpMethod.OPTIONS)) {
+      isAuthenticating = true;
+      awaitValue(
+          router.authenticateRequest(head),
+          user -> {
+            isAuthenticating = false;
+            upload = router.startUpload(head, user);
+            requestBody(head);
+          });
+      return;
+    }
     long contentLength = HttpUtil.getContentLength(head, 0L);
     limits.checkMessageSize(contentLength);
     if (contentLength <= UNRESERVED_BODY_BYTES && !HttpUtil.isTransferEncodingChunked(head)) {
@@ -281,6 +301,10 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void appendBody(ByteBuf content) {
+    if (upload != null) {
+      upload.appendContent(content);
+      return;
+    }
     long byteCount = (long) body.readableBytes() + content.readableBytes();
     limits.checkMessageSize(byteCount);
     if (byteCount > body.capacity()) {
@@ -294,6 +318,10 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void releaseBody() {
+    if (upload != null) {
+      upload.abandonUpload();
+      upload = null;
+    }
     bodyMemory.releaseReservation();
     bodyOwner = null;
     body = body.capacity() > ReservedBytes.UNRESERVED_BYTES ? Unpooled.buffer(0) : body.clear();

@@ -56,6 +56,25 @@ final class RequestRouter {
     return new Response(socket, request, accessControl.findAllowedOrigin(request));
   }
 
+  /** Checks the headers of a request that {@link RowUpload#matchesUri}. */
+  RowUpload startUpload(HttpRequest request, User user) {
+    requireMethod(request, HttpMethod.POST);
+    if (isOverLimit) {
+      throw context.limits().createConnectionLimitError();
+    }
+    context.limits().recordRequest();
+    return new RowUpload(request, user, context.ingest());
+  }
+
+  void finishUpload(RowUpload upload, Response response) {
+    if (context.limits().isDraining()) {
+      response.disableKeepAlive();
+    }
+    connection.awaitValue(
+        upload.commitRows(),
+        receipt -> JsonResponses.sendJson(response, HttpResponseStatus.OK, receipt));
+  }
+
   void routeRequest(HttpRequest request, byte[] content, Response response) {
     int queryStart = request.uri().indexOf('?');
     String path = queryStart < 0 ? request.uri() : request.uri().substring(0, queryStart);
@@ -165,7 +184,11 @@ final class RequestRouter {
   private void sendMetrics(User user, Response response) {
     requireOperator(user, "metrics");
     PrometheusExporter exporter =
-        new PrometheusExporter(context.monitor(), context.statistics(), context.limits());
+        new PrometheusExporter(
+            context.monitor(),
+            context.statistics(),
+            context.limits(),
+            context.ingest() == null ? List.of() : context.ingest().collectMetrics());
     connection.awaitValue(
         CompletableFuture.supplyAsync(
             () -> exporter.renderMetrics().getBytes(UTF_8), context.metricsExecutor()),

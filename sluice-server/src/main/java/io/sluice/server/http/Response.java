@@ -38,7 +38,7 @@ final class Response {
       """
       HTTP/1.1 204 No Content\r
       Access-Control-Allow-Methods: GET, POST, DELETE\r
-      Access-Control-Allow-Headers: Authorization, Content-Type, traceparent\r
+      Access-Control-Allow-Headers: Authorization, Content-Type, Content-Encoding, Idempotency-Key, traceparent\r
       Access-Control-Max-Age: 7200\r
       """;
   private static final int CHUNK_SIZE_DIGIT_COUNT = 8;
@@ -128,7 +128,7 @@ final class Response {
                 contentType,
                 body.length,
                 BROWSER_HEADERS,
-                status.equals(HttpResponseStatus.UNAUTHORIZED) ? formatChallenge() : "",
+                formatStatusHeaders(status),
                 formatCommonHeaders());
     ByteBufUtil.writeAscii(socket.getBuffer(), headers);
     socket.getBuffer().writeBytes(body, 0, hasBody ? body.length : 0);
@@ -192,6 +192,13 @@ final class Response {
             ? ""
             : "Sluice-Query-Id: %s\r\nAccess-Control-Expose-Headers: Sluice-Query-Id, Sluice-Warning\r\n"
                 .formatted(queryId));
+  }
+
+  private String formatStatusHeaders(HttpResponseStatus status) {
+    if (status.equals(HttpResponseStatus.TOO_MANY_REQUESTS)) {
+      return "Retry-After: 1\r\n";
+    }
+    return status.equals(HttpResponseStatus.UNAUTHORIZED) ? formatChallenge() : "";
   }
 
   private String formatChallenge() {

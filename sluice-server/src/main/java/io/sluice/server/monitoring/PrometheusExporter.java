@@ -18,12 +18,16 @@ import java.util.stream.Stream;
 
 /** Renders a node's metrics in Prometheus's text format. */
 public record PrometheusExporter(
-    NodeMonitor monitor, QueryStatistics statistics, ClientLimits limits) {
+    NodeMonitor monitor,
+    QueryStatistics statistics,
+    ClientLimits limits,
+    List<Metric> ingestMetrics) {
   public static final String CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
 
   public String renderMetrics() {
     StringBuilder text = new StringBuilder();
-    Stream.concat(monitor.collectMetrics().stream(), collectServerMetrics().stream())
+    Stream.of(monitor.collectMetrics(), collectServerMetrics(), ingestMetrics)
+        .flatMap(List::stream)
         .collect(Collectors.groupingBy(Metric::name, LinkedHashMap::new, Collectors.toList()))
         .values()
         .forEach(samples -> appendFamily(text, samples));

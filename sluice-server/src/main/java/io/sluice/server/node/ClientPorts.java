@@ -34,6 +34,7 @@ import io.sluice.server.net.Deadlines;
 import io.sluice.server.postgres.PostgresConnection;
 import io.sluice.server.security.ClusterSecurity;
 import io.sluice.server.security.NodeCertificates;
+import io.sluice.server.session.IngestGateway;
 import io.sluice.server.session.PinnedSnapshots;
 import io.sluice.server.session.QueryGateway;
 import io.sluice.server.session.QueryRateLimiter;
@@ -95,6 +96,7 @@ public final class ClientPorts implements AutoCloseable {
           Thread.ofPlatform().name("sluice-parsing").daemon().factory());
 
   private @Nullable QueryGateway gateway;
+  private @Nullable IngestGateway ingest;
   private @Nullable Future<?> sampling;
   private int pgPort;
   private int httpPort;
@@ -164,6 +166,7 @@ public final class ClientPorts implements AutoCloseable {
   /** Returns whether every client has received the results of its queries. */
   public boolean isIdle() {
     return (gateway == null || gateway.countOpenResults() == 0)
+        && (ingest == null || ingest.isIdle())
         && limits.getWriteWaits().countCurrentWaits() == 0;
   }
 
@@ -191,6 +194,9 @@ public final class ClientPorts implements AutoCloseable {
     queryLog.stopDeferringWrites();
     if (sampling != null) {
       sampling.cancel(false);
+    }
+    if (ingest != null) {
+      ingest.close();
     }
     metricsExecutor.shutdown();
     parsingExecutor.shutdown();
@@ -227,8 +233,9 @@ public final class ClientPorts implements AutoCloseable {
               options.common.clientReadTimeout,
               statistics,
               queryLog);
+      ingest = options.common.ingests ? new IngestGateway(options, pool, service) : null;
       ServerContext server =
-          new ServerContext(gateway, limits, new PinnedSnapshots(pool), security);
+          new ServerContext(gateway, limits, new PinnedSnapshots(pool), ingest, security);
       pgPort =
           bindPort(
               "--pg-port",
@@ -245,7 +252,8 @@ public final class ClientPorts implements AutoCloseable {
             service == null ? Runnable::run : metricsExecutor,
             limits,
             security,
-            gateway);
+            gateway,
+            ingest);
     httpPort =
         bindPort(
             "--http-port",

@@ -40,7 +40,7 @@ final class CopyWriter implements CopyOutput {
   public void beginCopy(List<Column> columns) {
     columnCount = columns.size();
     text = new DelimitedText(options, columns);
-    writer.writeCopyOutResponse(columnCount, isBinary);
+    writer.writeCopyResponse(MessageWriter.COPY_OUT_RESPONSE, columnCount, isBinary);
     if (options.hasHeader()) {
       ByteBuf output = writer.socket().getBuffer();
       int start = beginData(output);

@@ -29,7 +29,7 @@ final class FileCopyWriter implements CopyOutput {
   @Override
   public void beginCopy(List<Column> columns) {
     framer = new FileFramer(stream, format);
-    writer.writeCopyOutResponse(columns.size(), true);
+    writer.writeCopyResponse(MessageWriter.COPY_OUT_RESPONSE, columns.size(), true);
   }
 
   @Override

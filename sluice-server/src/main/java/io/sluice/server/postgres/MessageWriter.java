@@ -15,6 +15,8 @@ record MessageWriter(SocketWriter socket) {
   static final char PARSE_COMPLETE = '1';
   static final char BIND_COMPLETE = '2';
   static final char CLOSE_COMPLETE = '3';
+  static final char COPY_IN_RESPONSE = 'G';
+  static final char COPY_OUT_RESPONSE = 'H';
   static final char NO_DATA = 'n';
   static final char PORTAL_SUSPENDED = 's';
   static final char EMPTY_QUERY_RESPONSE = 'I';
@@ -26,8 +28,8 @@ record MessageWriter(SocketWriter socket) {
   private static final byte[] END_MARKER_PREFIX =
       "SNOTICE\0VNOTICE\0C00000\0Mend of result: query_id=".getBytes(StandardCharsets.US_ASCII);
 
-  void writeCopyOutResponse(int columnCount, boolean isBinary) {
-    int start = beginMessage('H');
+  void writeCopyResponse(char type, int columnCount, boolean isBinary) {
+    int start = beginMessage(type);
     ByteBuf output = socket.getBuffer().writeBoolean(isBinary).writeShort(columnCount);
     for (int column = 0; column < columnCount; column++) {
       output.writeShort(isBinary ? 1 : 0);

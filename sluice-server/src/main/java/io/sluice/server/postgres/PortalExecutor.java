@@ -66,6 +66,11 @@ final class PortalExecutor {
       case Statement.CopyOut _ -> {
         return sendResult(portal, statement, Long.MAX_VALUE, false);
       }
+      case Statement.CopyIn copy -> {
+        CopyInOperation operation = new CopyInOperation(session, copy);
+        session.setCopyIn(operation);
+        return operation;
+      }
       case Statement.FetchCursor fetch -> {
         return fetchFromCursor(portal, fetch, rowLimit, isSimple);
       }

@@ -146,6 +146,19 @@ public final class PostgresConnection extends ChannelInboundHandlerAdapter {
     credentialReload = source;
   }
 
+  /** A message whose body is valid until the next one is taken, or the operation waits. */
+  record Message(char type, MessageBody body) {}
+
+  /** Takes the next message for the current operation, or returns null if it is incomplete. */
+  @Nullable Message pollCopyMessage() {
+    if (queries == null || !reader.hasBufferedBytes()) {
+      return null;
+    }
+    char type = reader.peekType();
+    MessageBody body = reader.pollMessage(1, queries.getMemoryOwner());
+    return body == null ? null : new Message(type, body);
+  }
+
   /** Ends the startup phase. */
   void startQueries(QueryProtocol protocol) {
     startup = null;

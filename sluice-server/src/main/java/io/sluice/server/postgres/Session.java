@@ -48,6 +48,7 @@ final class Session implements Backend {
   private Map<String, String> reportedSettings = Map.of();
   private volatile @Nullable Portal runningPortal;
   private @Nullable CompletableFuture<?> pendingStep;
+  private @Nullable CopyInOperation copyIn;
 
   Session(
       PostgresConnection connection,
@@ -81,7 +82,7 @@ final class Session implements Backend {
 
   void closeSession() {
     QueryException reason = CloseReasons.getReason(connection.getChannel());
-    if (runningPortal != null || pendingStep != null) {
+    if (runningPortal != null || pendingStep != null || copyIn != null) {
       cancelRunningWork(reason);
     }
     objects.cancelQueries(reason);
@@ -112,6 +113,11 @@ final class Session implements Backend {
     runningPortal = portal;
   }
 
+  /** Sets the COPY whose data an error, a cancel request or a disconnection drops. */
+  void setCopyIn(@Nullable CopyInOperation operation) {
+    copyIn = operation;
+  }
+
   void endTransaction(boolean isCommit) {
     objects.endTransaction(isCommit);
     transaction.endTransaction(isCommit);
@@ -119,6 +125,10 @@ final class Session implements Backend {
 
   /** Aborts the transaction after an error. A block stays open until the client ends it. */
   void abortTransaction(QueryException error) {
+    if (copyIn != null) {
+      copyIn.tryAbandon();
+      copyIn = null;
+    }
     Portal portal = runningPortal;
     if (portal != null) {
       portal.cancelQuery(error);
@@ -249,6 +259,9 @@ final class Session implements Backend {
   }
 
   private void cancelRunningWork(QueryException reason) {
+    if (copyIn != null && !copyIn.tryAbandon()) {
+      return;
+    }
     Portal portal = runningPortal;
     if (portal != null) {
       portal.cancelQuery(reason);

@@ -145,7 +145,10 @@ public final class TokenVerifier implements AutoCloseable {
           String name =
               claims.getSubject() == null ? USER_NAME : USER_NAME + ":" + readClaim(claims, "sub");
           return new Grant(
-              new User(name, readClaim(claims, options.tenantClaim)),
+              new User(
+                  name,
+                  readClaim(claims, options.tenantClaim),
+                  Boolean.TRUE.equals(claims.getClaim("ingest"))),
               claims.getExpirationTime().toInstant().toEpochMilli(),
               key);
         }

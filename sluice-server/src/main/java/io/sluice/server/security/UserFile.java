@@ -13,7 +13,10 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
-/** The format of {@code users.json}: an object that maps each name to a verifier and a tenant. */
+/**
+ * The format of {@code users.json}: an object that maps each name to a verifier, a tenant and
+ * rights.
+ */
 public final class UserFile {
   private static final String BYTE_ORDER_MARK = "\uFEFF";
   private static final JsonMapper JSON =
@@ -71,6 +74,9 @@ public final class UserFile {
       if (account.user().tenant() != null) {
         entry.put("tenant", account.user().tenant());
       }
+      if (account.user().mayIngest()) {
+        entry.put("ingest", true);
+      }
     });
     DurableFiles.writeFile(
         file, root.toPrettyString() + "\n", DurableFiles.SECRET_PERMISSIONS, beforeRename);
@@ -79,7 +85,7 @@ public final class UserFile {
   /** Rejects what it does not understand: a misspelled tenant must not create a service user. */
   private static Account parseAccount(String name, JsonNode entry) {
     for (String key : entry.propertyNames()) {
-      if (!key.equals("verifier") && !key.equals("tenant")) {
+      if (!key.equals("verifier") && !key.equals("tenant") && !key.equals("ingest")) {
         throw new IllegalArgumentException("unknown key \"" + key + "\"");
       }
     }
@@ -87,7 +93,11 @@ public final class UserFile {
     if (tenant != null && (tenant.isEmpty() || entry.get("tenant").isNull())) {
       throw new IllegalArgumentException("tenant must be a non-empty string or a number");
     }
+    if (entry.has("ingest") && !entry.get("ingest").isBoolean()) {
+      throw new IllegalArgumentException("ingest must be true or false");
+    }
     return new Account(
-        new User(name, tenant), ScramVerifier.parseVerifier(entry.path("verifier").asString("")));
+        new User(name, tenant, entry.path("ingest").asBoolean(false)),
+        ScramVerifier.parseVerifier(entry.path("verifier").asString("")));
   }
 }

@@ -289,6 +289,14 @@ public final class ScriptedQueryService implements QueryService, NodeMonitor {
   }
 
   @Override
+  public void announceCommit(String tableName) {}
+
+  @Override
+  public CompletableFuture<?> awaitCommit(String tableName) {
+    return CompletableFuture.completedFuture(true);
+  }
+
+  @Override
   public List<NodeSnapshot> listNodes() {
     return List.of();
   }

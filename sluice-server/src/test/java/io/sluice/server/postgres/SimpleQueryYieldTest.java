@@ -70,7 +70,7 @@ class SimpleQueryYieldTest {
             Duration.ofMinutes(1),
             service.getStatistics(),
             new QueryLog(false));
-    return new ServerContext(gateway, limits, new PinnedSnapshots(pool), null);
+    return new ServerContext(gateway, limits, new PinnedSnapshots(pool), null, null);
   }
 
   private static String readOutput(EmbeddedChannel channel) {

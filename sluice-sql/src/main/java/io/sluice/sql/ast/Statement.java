@@ -1,6 +1,7 @@
 package io.sluice.sql.ast;
 
 import io.sluice.runtime.error.QueryException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One statement of a client's text: a query, or a command that acts on the session. */
@@ -67,6 +68,19 @@ public sealed interface Statement {
 
   /** {@code COPY ... TO STDOUT}. */
   record CopyOut(QueryText query, CopyOptions options) implements Statement {}
+
+  /**
+   * {@code COPY ... FROM STDIN}.
+   *
+   * @param tableName the name after its qualifiers
+   * @param columnNames empty for all columns
+   */
+  record CopyIn(
+      List<String> tableName,
+      List<String> columnNames,
+      CopyOptions options,
+      @Nullable String idempotencyKey)
+      implements Statement {}
 
   /** UNLISTEN, which connection pools send. No session can listen, so it has no effect. */
   record Unlisten() implements Statement {}

@@ -17,19 +17,22 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Parses {@code COPY ... TO STDOUT} from its tokens. It runs on a network thread, so it only finds
- * the extent of the query, which the planner parses if its plan is not cached.
+ * Parses COPY from its tokens. It runs on a network thread, so it only finds the extent of the
+ * query, which the planner parses if its plan is not cached.
  */
 final class CopyParser {
   private static final Set<String> OPTION_NAMES =
       Set.of("format", "header", "delimiter", "null", "quote", "escape", "force_quote", "encoding");
   private static final Set<String> CSV_OPTION_NAMES = Set.of("quote", "escape", "force_quote");
 
+  private static final String KEY_OPTION_NAME = "idempotency_key";
+
   private final QueryText source;
   private final List<ScannedToken> tokens;
   private final Map<String, String> options = new LinkedHashMap<>();
   private @Nullable List<String> quotedColumns = List.of();
   private int index = 1;
+  private boolean isInput;
 
   private CopyParser(QueryText source) {
     this.source = source;
@@ -37,20 +40,50 @@ final class CopyParser {
   }
 
   /** Parses {@code source}, whose first token is COPY. */
-  static Statement.CopyOut parseCopy(QueryText source) {
+  static Statement parseCopy(QueryText source) {
     return new CopyParser(source).parseStatement();
   }
 
-  private Statement.CopyOut parseStatement() {
-    QueryText query = acceptToken("(") ? extractQuery() : parseTable();
-    if (acceptToken("from")) {
-      throw new QueryException(
-          SqlState.FEATURE_NOT_SUPPORTED, "COPY FROM is not supported: Sluice is read-only");
+  private Statement parseStatement() {
+    if (acceptToken("(")) {
+      return parseCopyOut(extractQuery());
     }
+    List<String> table = parseNames(".");
+    List<String> columns = List.of();
+    if (acceptToken("(")) {
+      columns = parseNames(",");
+      expectToken(")");
+    }
+    if (acceptToken("from")) {
+      return parseCopyIn(table, columns);
+    }
+    return parseCopyOut(
+        new QueryText(
+            "SELECT %s FROM %s"
+                .formatted(
+                    columns.isEmpty() ? "*" : quoteNames(columns, ", "), quoteNames(table, ".")),
+            source.offset()));
+  }
+
+  private Statement parseCopyOut(QueryText query) {
     expectToken("to");
     if (!acceptToken("stdout")) {
       throw QueryException.createUnsupported("COPY to a target other than STDOUT");
     }
+    parseOptions();
+    return new Statement.CopyOut(query, buildOptions());
+  }
+
+  private Statement parseCopyIn(List<String> table, List<String> columns) {
+    if (!acceptToken("stdin")) {
+      throw QueryException.createUnsupported("COPY from a source other than STDIN");
+    }
+    isInput = true;
+    parseOptions();
+    return new Statement.CopyIn(table, columns, buildOptions(), options.get(KEY_OPTION_NAME));
+  }
+
+  private void parseOptions() {
     acceptToken("with");
     if (acceptToken("(")) {
       do {
@@ -65,7 +98,6 @@ final class CopyParser {
     if (hasToken()) {
       throw createSyntaxError();
     }
-    return new Statement.CopyOut(query, buildOptions());
   }
 
   private QueryText extractQuery() {
@@ -76,16 +108,6 @@ final class CopyParser {
     return new QueryText(
         source.sql().substring(start, tokens.get(index - 1).getStartIndex()),
         source.offset() + source.sql().codePointCount(0, start));
-  }
-
-  private QueryText parseTable() {
-    String table = quoteNames(parseNames("."), ".");
-    String columns = "*";
-    if (acceptToken("(")) {
-      columns = quoteNames(parseNames(","), ", ");
-      expectToken(")");
-    }
-    return new QueryText("SELECT " + columns + " FROM " + table, source.offset());
   }
 
   private void parseOption(String name) {
@@ -120,9 +142,11 @@ final class CopyParser {
   }
 
   private void putOption(String name, String value) {
-    if (!OPTION_NAMES.contains(name)) {
+    if ((isInput && name.equals("force_quote"))
+        || !(OPTION_NAMES.contains(name) || (isInput && name.equals(KEY_OPTION_NAME)))) {
       throw new QueryException(
-          SqlState.SYNTAX_ERROR, "COPY TO option \"%s\" not recognized".formatted(name));
+          SqlState.SYNTAX_ERROR,
+          "COPY %s option \"%s\" not recognized".formatted(isInput ? "FROM" : "TO", name));
     } else if (options.put(name, value) != null) {
       throw new QueryException(
           SqlState.SYNTAX_ERROR, "COPY option \"%s\" is repeated".formatted(name));

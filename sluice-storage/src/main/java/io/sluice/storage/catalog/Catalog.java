@@ -52,6 +52,14 @@ public interface Catalog {
     return null;
   }
 
+  /**
+   * Refreshes a table that is known to have changed, or to be new. The future completes like that
+   * of {@link #refreshTables}, but the result may be published later.
+   */
+  default CompletableFuture<?> refreshChangedTable(String tableName) {
+    return refreshTables(List.of(tableName));
+  }
+
   /** Makes later refreshes give files versions that a worker with this data origin can verify. */
   default void addReaderOrigin(String origin) {}
 

@@ -181,6 +181,13 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<?> refreshChangedTable(String tableName) {
+    return trackers.containsKey(tableName)
+        ? refreshTables(List.of(tableName))
+        : limitWait(requestListings().thenCompose(_ -> requestRefreshes(List.of(tableName))));
+  }
+
+  @Override
   public void distrustWriter(StatisticsContradiction contradiction) {
     trackers.values().forEach(tracker -> tracker.distrustWriter(contradiction));
   }

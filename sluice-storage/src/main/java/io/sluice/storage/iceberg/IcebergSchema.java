@@ -1,11 +1,14 @@
 package io.sluice.storage.iceberg;
 
 import io.sluice.columnar.Column;
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.NestedType;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.Values;
 import io.sluice.storage.source.FieldIdentity;
 import io.sluice.storage.source.FileDefect;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -25,7 +28,18 @@ import org.apache.iceberg.types.Types;
 /** The current columns of an Iceberg table, and how they are found in its files. */
 public record IcebergSchema(
     List<Types.NestedField> fields, List<Column> columns, List<FieldIdentity> identities) {
-  static IcebergSchema convertSchema(TableMetadata metadata) {
+  /** The ids, with commas, of the string columns that Sluice has created for JSON. */
+  public static final String JSON_FIELDS_PROPERTY = "sluice.json-field-ids";
+
+  public static List<Integer> listJsonFieldIds(Map<String, String> properties) {
+    return Arrays.stream(properties.getOrDefault(JSON_FIELDS_PROPERTY, "").split(","))
+        .filter(id -> id.matches("[0-9]{1,9}"))
+        .map(Integer::valueOf)
+        .toList();
+  }
+
+  public static IcebergSchema convertSchema(TableMetadata metadata) {
+    List<Integer> jsonFieldIds = listJsonFieldIds(metadata.properties());
     List<Types.NestedField> fields = metadata.schema().columns();
     String mappingJson = metadata.properties().get(TableProperties.DEFAULT_NAME_MAPPING);
     NameMapping mapping =
@@ -34,7 +48,12 @@ public record IcebergSchema(
         fields,
         fields.stream()
             .map(field ->
-                Column.createNested(field.name(), IcebergTypes.convertNestedType(field.type())))
+                Column.createNested(
+                    field.name(),
+                    jsonFieldIds.contains(field.fieldId())
+                            && field.type().equals(Types.StringType.get())
+                        ? NestedType.createScalar(DataType.JSON)
+                        : IcebergTypes.convertNestedType(field.type())))
             .toList(),
         identifyFields(fields, mapping));
   }
@@ -93,6 +112,7 @@ public record IcebergSchema(
       if (min != null
           && max != null
           && IcebergTypes.hasSqlOrder(field.type())
+          && !columns.get(index).type().equals(DataType.JSON)
           // A date that was promoted to a timestamp keeps its bounds in days.
           && (field.type().typeId() != Type.TypeID.TIMESTAMP || min.remaining() == Long.BYTES)
           && file.nullValueCounts().getOrDefault(field.fieldId(), -1L) == 0) {

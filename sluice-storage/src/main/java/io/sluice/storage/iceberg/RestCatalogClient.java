@@ -8,6 +8,7 @@ import io.sluice.storage.store.CredentialRegistry;
 import io.sluice.storage.store.NodeCredentials;
 import io.sluice.storage.store.ObjectStore;
 import io.sluice.storage.store.RoutingObjectStore;
+import io.sluice.storage.store.S3Config;
 import io.sluice.storage.store.TransientMemory;
 import java.io.IOException;
 import java.time.Duration;
@@ -15,6 +16,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
@@ -78,12 +80,27 @@ public final class RestCatalogClient implements AutoCloseable {
   private final Map<String, String> scopesByTable = new HashMap<>();
 
   private final Map<String, Instant> renewalTimesByTable = new ConcurrentHashMap<>();
-  private final Map<String, String> properties = new HashMap<>();
+  private final Map<String, String> properties;
   private final SessionCatalog.SessionContext session = SessionCatalog.SessionContext.createEmpty();
   private volatile RESTSessionCatalog catalog;
 
   /** Creates a client whose tables have {@code namePrefix} before their names in SQL. */
   public RestCatalogClient(String location, String namePrefix, RoutingObjectStore store) {
+    this.properties = createProperties(location, store.getS3Config());
+    this.uri = Objects.requireNonNull(properties.get(CatalogProperties.URI));
+    this.namespace = getNamespace(properties);
+    this.store = store;
+    this.namePrefix = namePrefix;
+    try {
+      this.catalog = sendRequest(this::openCatalog);
+    } catch (RuntimeException failure) {
+      throw ObjectStore.createIoError(uri, failure);
+    }
+  }
+
+  /** Returns the modifiable properties of the catalog at {@code location}, secrets included. */
+  public static Map<String, String> createProperties(String location, S3Config s3Config) {
+    Map<String, String> properties = new HashMap<>();
     String[] parts = location.substring(SCHEME_PREFIX.length()).split("\\?", 2);
     properties.put("rest.client.connection-timeout-ms", TIMEOUT_MILLIS);
     properties.put("rest.client.socket-timeout-ms", TIMEOUT_MILLIS);
@@ -94,21 +111,17 @@ public final class RestCatalogClient implements AutoCloseable {
     // Every OAuth server renews a token for client credentials, but few support token exchange.
     properties.put(
         "token-exchange-enabled", Boolean.toString(System.getenv("ICEBERG_TOKEN") != null));
-    properties.putAll(NodeCredentials.createSigningProperties(store.getS3Config()));
+    properties.putAll(NodeCredentials.createSigningProperties(s3Config));
     if (parts.length > 1) {
       properties.putAll(RESTUtil.decodeFormData(parts[1]));
     }
     properties.put(CatalogProperties.URI, parts[0]);
     addSecrets(properties, System.getenv());
-    this.uri = parts[0];
-    this.namespace = Namespace.of(properties.getOrDefault("namespace", "default").split("\\."));
-    this.store = store;
-    this.namePrefix = namePrefix;
-    try {
-      this.catalog = sendRequest(this::openCatalog);
-    } catch (RuntimeException failure) {
-      throw ObjectStore.createIoError(uri, failure);
-    }
+    return properties;
+  }
+
+  public static Namespace getNamespace(Map<String, String> properties) {
+    return Namespace.of(properties.getOrDefault("namespace", "default").split("\\."));
   }
 
   /**
@@ -139,7 +152,7 @@ public final class RestCatalogClient implements AutoCloseable {
         || isMissingNamespace(failure);
   }
 
-  private static boolean isTokenRejected(RESTException failure) {
+  public static boolean isTokenRejected(RESTException failure) {
     return failure instanceof NotAuthorizedException
         || String.valueOf(failure.getMessage()).startsWith(EXPIRED_TOKEN_MESSAGE);
   }

@@ -45,6 +45,13 @@ record FieldProjector(String columnName, BitSet nullLeaves, Predicate<ParquetFie
   @Nullable FieldProjection projectField(
       ParquetField field, NestedType target, @Nullable FieldIdentity identity) {
     return switch (field) {
+      // Iceberg stores JSON in string columns.
+      case ParquetField.Primitive leaf
+          when identity != null
+              && leaf.getDataType().equals(DataType.TEXT)
+              && target.type().equals(DataType.JSON)
+              && !target.containsObjects() ->
+          new FieldProjection.Scalar(DataType.JSON, leaf, null);
       case ParquetField.Primitive leaf -> projectLeaf(leaf, target);
       case ParquetField.Struct variant when variant.isVariant() ->
           TypeWidening.isDocument(target.type()) && !target.containsObjects()

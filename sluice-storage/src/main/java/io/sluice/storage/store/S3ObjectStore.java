@@ -156,22 +156,26 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
   /** See {@link RoutingObjectStore#listS3Siblings}. */
   List<StoredObject> listSiblings(String prefix) {
-    return listPrefix(prefix, "/");
+    return streamSiblings(prefix).toList();
+  }
+
+  /** The same as a stream, which holds one page at a time. */
+  public Stream<StoredObject> streamSiblings(String prefix) {
+    return streamPrefix(prefix, "/");
   }
 
   /** Returns all objects whose locations start with {@code prefix}. */
   public List<StoredObject> listPrefix(String prefix) {
-    return listPrefix(prefix, null);
+    return streamPrefix(prefix, null).toList();
   }
 
-  private List<StoredObject> listPrefix(String prefix, @Nullable String delimiter) {
+  private Stream<StoredObject> streamPrefix(String prefix, @Nullable String delimiter) {
     Address address = Address.parseLocation(prefix);
     return listPages(prefix.substring(0, prefix.lastIndexOf('/')), address.key(), delimiter)
         .flatMap(page -> page.contents().stream())
         .filter(object -> !object.key().endsWith("/"))
-        .map(
-            object -> new StoredObject(address.root() + object.key(), object.size(), object.eTag()))
-        .toList();
+        .map(object ->
+            new StoredObject(address.root() + object.key(), object.size(), object.eTag()));
   }
 
   @Override
@@ -366,9 +370,25 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
    * effect of an attempt whose reply was lost.
    */
   public boolean putIfAbsent(String location, long byteCount, ContentStreamProvider content) {
+    return sendPut(location, byteCount, content, "*");
+  }
+
+  /** Creates or replaces an object. */
+  public void putObject(String location, long byteCount, ContentStreamProvider content) {
+    sendPut(location, byteCount, content, null);
+  }
+
+  private boolean sendPut(
+      String location,
+      long byteCount,
+      ContentStreamProvider content,
+      @Nullable String ifNoneMatch) {
     Address address = Address.parseLocation(location);
     PutObjectRequest.Builder request =
-        PutObjectRequest.builder().bucket(address.bucket()).key(address.key()).ifNoneMatch("*");
+        PutObjectRequest.builder()
+            .bucket(address.bucket())
+            .key(address.key())
+            .ifNoneMatch(ifNoneMatch);
     RequestBody body =
         RequestBody.fromContentProvider(content, byteCount, "application/octet-stream");
     Duration timeout = CALL_TIMEOUT.plusSeconds(byteCount / MIN_UPLOAD_BYTES_PER_SECOND);
@@ -386,7 +406,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
         return true;
       } catch (SdkException | UncheckedIOException failure) {
         int status = failure instanceof S3Exception response ? response.statusCode() : 0;
-        if (status == PRECONDITION_FAILED) {
+        if (status == PRECONDITION_FAILED && ifNoneMatch != null) {
           return false;
         } else if (status != CONFLICT || attemptCount == MAX_ATTEMPT_COUNT) {
           throw createWriteError(location, failure);

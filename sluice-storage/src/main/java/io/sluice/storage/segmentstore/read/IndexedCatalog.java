@@ -156,6 +156,11 @@ public final class IndexedCatalog implements Catalog, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<?> refreshChangedTable(String tableName) {
+    return source.refreshChangedTable(tableName);
+  }
+
+  @Override
   public void addReaderOrigin(String origin) {
     source.addReaderOrigin(origin);
   }

@@ -1,0 +1,60 @@
+# Committing ingested rows exactly once
+
+Sluice could not take an event: a team first had to run a stream writer, a catalog and a compactor. Ingested rows are the first
+data that cannot be recomputed, so the design starts from the faults: several coordinators commit at once, any of them can pause
+for any time at any instruction, the store can apply a request and lose its reply or deliver it late, and power can fail.
+No safety argument below uses a clock or a lease. `--ingest` is off by default, because without it a node never writes to its data.
+
+## The stored form (`sluice.format-version` = 1)
+
+An Iceberg table of format 2, unpartitioned, with these additions. `TableFormat` and `KeyRun` define them.
+
+| Part | Purpose |
+|---|---|
+| `sluice.format-version` | Only tables with a known value are written. |
+| `sluice.time-field-id`, `sluice.json-field-ids`, `sluice.idempotency-window-seconds` | Settings, by field id so that a rename keeps them |
+| `sluice.idempotency-runs`, `_sluice/keys/` | The idempotency keys |
+| `sluice.file-floor`, and names `sSEQUENCE-TABLE-...` in `data/`, `manifests/` and `_sluice/keys/` | Fence the removal of orphans |
+| `_sluice/floor-UUID/N` | Without a catalog: fences the removal of old metadata files |
+
+## One version after another
+
+Without a catalog, the exclusive creation of `vN.metadata.json` commits: `link(2)`, or a PUT with `If-None-Match`. Readers list that
+directory, so at five commits a second old versions must go. That frees their names, and a paused writer could create one again and
+acknowledge a commit that nobody reads.
+
+| Option | Why not |
+|---|---|
+| Delete after a long time | A longer pause loses rows. |
+| Leave an empty file for each version | The listing grows by 400,000 names a day. |
+| Delete in order, and check that the predecessor is unchanged | The retried PUT of a second paused writer restores the predecessor. |
+| **Raise a durable floor before deleting; read it after each creation and each read** | Chosen. It costs one small listing each time. |
+
+A version that another process has linked may not be durable yet, and a duplicate's reply would rely on it. So a reader of a new
+version syncs the directory. A server that ignores `If-None-Match` is found by a probe and refused.
+
+## Lost replies
+
+Iceberg's library deletes an attempt's manifests when a commit fails with a conflict. A conflict is also the answer to the
+retransmission of a commit that succeeded, so the library gets a file access that ignores deletions, and builds each version in
+memory. The outcome of a failed attempt is then read from the table: only one snapshot ever gets a sequence number. The first
+design stored an id of each attempt with the keys, whose expiry would have made the deletion of files depend on clocks.
+
+## Idempotency keys
+
+| Option | Why not |
+|---|---|
+| Keys in snapshot summaries | A window of a day would keep 400,000 snapshots, and any engine may expire them. |
+| Keys in a table property | The metadata grows with the rate of requests. |
+| One file for each key | It is not atomic with the rows. |
+| **Sorted immutable runs, listed in a property** | Chosen. The list changes in the commit of the rows, and survives other engines' commits. |
+
+A coordinator holds 4 bytes of each key, and reads a record only on a match. Runs merge up to 32,768 records, and expire whole.
+A record has a hash of the content, so a client that reuses a key gets an error instead of losing the second batch.
+
+## Parsing
+
+Values go through the parser of SQL literals, so each type has one syntax. Three of PostgreSQL's rules would store a guess: month
+before day, digits as a date, and dropping the offset of a `timestamp`. The first two are errors, and the third converts to UTC.
+Arrow's Java reader needs `--add-opens` and memory outside the pool, so the IPC messages are read directly. `parquet-hadoop` writes
+the files without Hadoop, and its `created_by` is one whose statistics queries trust.

@@ -1,0 +1,2 @@
+/** Durable writes to a directory or to S3. */
+package io.sluice.ingest.file;

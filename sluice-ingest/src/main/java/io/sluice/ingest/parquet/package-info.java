@@ -1,0 +1,2 @@
+/** Writes the data files of a table. */
+package io.sluice.ingest.parquet;

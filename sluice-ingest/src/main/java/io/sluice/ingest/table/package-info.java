@@ -1,0 +1,2 @@
+/** The stored form of a writable table, and the atomic replacement of its metadata. */
+package io.sluice.ingest.table;
