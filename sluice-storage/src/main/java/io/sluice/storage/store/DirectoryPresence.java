@@ -1,6 +1,10 @@
 package io.sluice.storage.store;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,14 +28,30 @@ public final class DirectoryPresence {
     }
   }
 
-  /** Returns whether the directory has been deleted or renamed since {@link #recordDevice}. */
+  /** Returns whether the directory has been deleted since {@link #recordDevice}. */
   public boolean isDeleted() {
     FileStatus known = lastStatus;
     for (Path path = directory; known != null && path != null; path = path.getParent()) {
       if (FileStatus.readStatus(path) instanceof FileStatus status) {
-        return !path.equals(directory) && status.device() == known.device();
+        return !path.equals(directory)
+            && status.device() == known.device()
+            && !hasChild(path, known);
       }
     }
     return false;
+  }
+
+  /** Returns whether {@code parent} still has the directory, under any name, or cannot be read. */
+  private static boolean hasChild(Path parent, FileStatus known) {
+    try (Stream<Path> children = Files.list(parent)) {
+      return children
+          .map(FileStatus::readStatus)
+          .anyMatch(child ->
+              child != null
+                  && child.inode() == known.inode()
+                  && child.creationNanos() == known.creationNanos());
+    } catch (IOException | UncheckedIOException _) {
+      return true;
+    }
   }
 }
