@@ -96,6 +96,7 @@ Each file records one decision: its problem, the options with their figures, and
 - [Routing by what a worker holds](routing-by-unit.md)
 - [Row order and tie-breakers](row-order.md)
 - [Scheduler](scheduler.md)
+- [Indexing and compaction in the segment store](segment-store-indexing.md)
 - [Segment encodings: bit-packed blocks that scans read in place](segment-encodings.md)
 - [Segment format: one segment for each tenant and source set](segment-format.md)
 - [Shared subplans and grouping sets](shared-subplans.md)

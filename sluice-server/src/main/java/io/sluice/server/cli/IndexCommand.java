@@ -17,9 +17,10 @@ import io.sluice.server.monitoring.LogConfigurator;
 import io.sluice.storage.Storage;
 import io.sluice.storage.StorageConfig;
 import io.sluice.storage.catalog.CatalogSnapshot;
+import io.sluice.storage.catalog.PhysicalDesign;
 import io.sluice.storage.catalog.RefreshingCatalog;
 import io.sluice.storage.catalog.TableSnapshot;
-import io.sluice.storage.segmentstore.generation.StoreGeneration;
+import io.sluice.storage.segmentstore.generation.StoreDescriptor;
 import io.sluice.storage.segmentstore.generation.StoreRoot;
 import io.sluice.storage.segmentstore.maintenance.IndexLimits;
 import io.sluice.storage.segmentstore.maintenance.LocalIndexing;
@@ -101,14 +102,19 @@ final class IndexCommand implements Callable<Integer> {
         Storage storage = new Storage(config, pool, Clock.SYSTEM, io, (_, _) -> () -> {});
         RefreshingCatalog tables = storage.openCatalog(data.tenantColumn, data.createDesign())) {
       StoreRoot root = requireNonNull(storage.findStoreRoot());
-      StoreGeneration generation = root.openGeneration(storage.describeStore(data.tenantColumn));
+      StoreDescriptor descriptor = storage.describeStore(data.tenantColumn);
+      PhysicalDesign pins = root.openGeneration(descriptor).getDesignLog().readLatest().state();
+      if (!pins.equals(PhysicalDesign.INFERRED)) {
+        tables.pinDesign(pins);
+        tables.refreshSnapshot();
+      }
       CatalogSnapshot catalog = tables.getSnapshot();
       IndexProgress progress =
           new IndexProgress(
-              generation, catalog, output, ProgressDisplay.isTerminalAttached(), Clock.SYSTEM);
+              root, catalog, output, ProgressDisplay.isTerminalAttached(), Clock.SYSTEM);
       String lastError =
           new LocalIndexing(root, storage.getFooters(), pool, threadCount, IndexLimits.DEFAULT)
-              .indexCatalog(generation, catalog, Math.max(1, workerCount), progress::showIfDue);
+              .indexCatalog(descriptor, catalog, Math.max(1, workerCount), progress::showIfDue);
       List<String> errors = new ArrayList<>();
       if (!progress.showResult()) {
         errors.add("the segment store is incomplete: " + lastError);

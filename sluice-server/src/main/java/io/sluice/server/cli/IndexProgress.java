@@ -5,6 +5,7 @@ import io.sluice.storage.catalog.CatalogSnapshot;
 import io.sluice.storage.catalog.TableSnapshot;
 import io.sluice.storage.segmentstore.format.Section;
 import io.sluice.storage.segmentstore.generation.StoreGeneration;
+import io.sluice.storage.segmentstore.generation.StoreRoot;
 import io.sluice.storage.segmentstore.index.IndexPlanner;
 import io.sluice.storage.segmentstore.manifest.Level0Batch;
 import io.sluice.storage.segmentstore.manifest.PartitionManifest;
@@ -13,6 +14,7 @@ import io.sluice.storage.source.FilePart;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.Objects;
 
 /** Shows how much of a catalog a store has: as a bar on a terminal, and otherwise as rare lines. */
 final class IndexProgress {
@@ -23,7 +25,7 @@ final class IndexProgress {
   /** The share of a row's time that precedes its compaction. */
   private static final double INDEXING_SHARE = 0.6;
 
-  private final StoreGeneration generation;
+  private final StoreRoot root;
   private final CatalogSnapshot catalog;
   private final PrintWriter output;
   private final boolean isTerminal;
@@ -34,12 +36,12 @@ final class IndexProgress {
   private record RowCounts(long total, long indexed, long compacted) {}
 
   IndexProgress(
-      StoreGeneration generation,
+      StoreRoot root,
       CatalogSnapshot catalog,
       PrintWriter output,
       boolean isTerminal,
       Clock clock) {
-    this.generation = generation;
+    this.root = root;
     this.catalog = catalog;
     this.output = output;
     this.isTerminal = isTerminal;
@@ -86,6 +88,7 @@ final class IndexProgress {
   }
 
   private RowCounts countRows() {
+    StoreGeneration generation = Objects.requireNonNull(root.findCurrent());
     long total = 0;
     long indexed = 0;
     long pending = 0;
@@ -97,13 +100,14 @@ final class IndexProgress {
           total += part.rowCount();
           indexed += log.parts().findPart(part.id()) == null ? 0 : part.rowCount();
         }
-        pending += countUncompactedRows(tableId, log);
+        pending += countUncompactedRows(generation, tableId, log);
       }
     }
     return new RowCounts(total, indexed, Math.max(0, indexed - pending));
   }
 
-  private long countUncompactedRows(long tableId, TableManifest log) {
+  private static long countUncompactedRows(
+      StoreGeneration generation, long tableId, TableManifest log) {
     long rowCount = 0;
     for (Level0Batch batch : log.level0()) {
       for (Section section : batch.sections()) {

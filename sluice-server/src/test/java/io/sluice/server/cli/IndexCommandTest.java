@@ -40,6 +40,34 @@ class IndexCommandTest {
   }
 
   @Test
+  void keepsTheColumnsThatAnEarlierRunHasDeclared() throws Exception {
+    TestNode.writeFile(
+        directory,
+        "orders/a.parquet",
+        "SELECT *, DATE '2026-01-01' AS created, created + i::INT AS paid FROM (" + ROWS + ")");
+    assertThat(runIndex("data", "store", "--time-columns=orders=paid").exitStatus()).isZero();
+    List<Path> objects = listDataObjects();
+
+    assertThat(runIndex("data", "store").exitStatus()).isZero();
+
+    assertThat(listDataObjects()).isEqualTo(objects);
+  }
+
+  @Test
+  void buildsADamagedStoreAgain() throws Exception {
+    assertThat(runIndex("data", "store").exitStatus()).isZero();
+    for (Path object : listDataObjects()) {
+      Files.delete(object);
+    }
+    TestNode.writeFile(directory, "events/b.parquet", ROWS);
+
+    CommandResult result = runIndex("data", "store");
+
+    assertThat(result.exitStatus()).isZero();
+    assertThat(result.output()).contains("100%  18,000 of 18,000 rows");
+  }
+
+  @Test
   void refusesTheStoreOfOtherData() throws Exception {
     assertThat(runIndex("data", "store").exitStatus()).isZero();
     Files.createDirectory(directory.resolve("other"));
@@ -82,13 +110,15 @@ class IndexCommandTest {
     assertThat(result.output()).contains("9,000 of 18,000 rows");
   }
 
-  private CommandResult runIndex(String data, String store) {
-    return runCommand(
-        "index",
-        "--data=" + directory.resolve(data),
-        "--segment-store=" + directory.resolve(store),
-        "--threads=1",
-        "--memory=512MB");
+  private CommandResult runIndex(String data, String store, String... flags) {
+    Stream<String> arguments =
+        Stream.of(
+            "index",
+            "--data=" + directory.resolve(data),
+            "--segment-store=" + directory.resolve(store),
+            "--threads=1",
+            "--memory=512MB");
+    return runCommand(Stream.concat(arguments, Stream.of(flags)).toArray(String[]::new));
   }
 
   private List<Path> listDataObjects() throws IOException {

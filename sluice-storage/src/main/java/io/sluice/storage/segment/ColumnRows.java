@@ -204,7 +204,7 @@ public final class ColumnRows {
     if (rowCount == 0 && (type.getLayout() != Layout.INT64 || hasWideDictionary(vector))) {
       table = new EntryTable(type.getLayout(), order.inputCount(), stringBytes, budget);
       entryIndexes = budget.allocateInts(order.outputCount() + 1);
-      indexBuffer = new int[Math.min(order.inputCount(), ColumnCursor.MAX_ROW_COUNT)];
+      indexBuffer = budget.allocateInts(Math.min(order.inputCount(), ColumnCursor.MAX_ROW_COUNT));
     }
     if (table == null) {
       appendWords((Int64Vector) vector.flattenInto(wordBuffer), vector.getRowCount());

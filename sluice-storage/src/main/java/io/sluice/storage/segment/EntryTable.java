@@ -95,6 +95,7 @@ final class EntryTable {
     // The dictionary of an optional column has a NULL entry whether or not any row uses it.
     if (dictionary != next && entryCount <= sharingRowCount + 1) {
       dictionary = next;
+      reserveGrowth((long) Integer.BYTES * entryCount);
       entriesByCode = entriesByCode.length < entryCount ? new int[entryCount] : entriesByCode;
       RowPlacement.fillAscending(entriesByCode, 0, 0, entryCount);
       interner.internRows(next.getValues(), entriesByCode, 0, entryCount, entriesByCode);

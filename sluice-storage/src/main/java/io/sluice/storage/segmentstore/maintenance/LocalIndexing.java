@@ -4,7 +4,7 @@ import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.memory.MemoryPool;
 import io.sluice.storage.catalog.CatalogSnapshot;
 import io.sluice.storage.segmentstore.format.PartitionId;
-import io.sluice.storage.segmentstore.generation.StoreGeneration;
+import io.sluice.storage.segmentstore.generation.StoreDescriptor;
 import io.sluice.storage.segmentstore.generation.StoreRoot;
 import io.sluice.storage.source.FooterCache;
 import java.util.Collections;
@@ -55,31 +55,45 @@ public record LocalIndexing(
   }
 
   /**
-   * Indexes and compacts all tables of {@code catalog}, apart from what keeps failing. Blocks.
+   * Indexes and compacts all tables of {@code catalog}, apart from what keeps failing. Like a
+   * coordinator, it collects garbage meanwhile and builds a damaged store again. Blocks.
    *
    * @param workerCount the size of the cluster that will read the store
    * @param onPass runs several times a second. The cached versions of the logs tell the progress
    * @return why the last failed task has failed, or null if none has
    */
   public @Nullable String indexCatalog(
-      StoreGeneration generation, CatalogSnapshot catalog, int workerCount, Runnable onPass)
+      StoreDescriptor descriptor, CatalogSnapshot catalog, int workerCount, Runnable onPass)
       throws InterruptedException {
     Semaphore completions = new Semaphore(0);
-    IndexScheduler scheduler =
-        new IndexScheduler(
-            generation, footers, pool, Clock.SYSTEM, limits.withoutPauses(), completions::release);
     TaskRunner runner = new TaskRunner(root, root.getStore(), footers, pool, threadCount);
     try (ExecutorService threads =
         Executors.newCachedThreadPool(
             Thread.ofPlatform().name("sluice-indexer-", 0).daemon().factory())) {
       LocalWorker worker = new LocalWorker(runner, threads, workerCount, new AtomicInteger());
+      StoreMaintainer maintainer =
+          new StoreMaintainer(
+              root,
+              descriptor,
+              footers,
+              pool,
+              Clock.SYSTEM,
+              limits.withoutPauses(),
+              threads,
+              completions::release);
+      maintainer.expectWorkers(workerCount);
       while (true) {
-        scheduler.runPass(catalog, worker);
+        maintainer.leadStore(catalog, worker);
         onPass.run();
+        if (maintainer.getFailureCount() > MAX_FAILURE_COUNT) {
+          return maintainer.getLastError();
+        }
         // A store that is full or unwritable would fail every further task too.
-        if (scheduler.isSettled(MAX_FAILURE_COUNT)
-            || (worker.failureStreak().get() > MAX_FAILURE_COUNT * runner.getSlotCount()
-                && scheduler.getLastError() != null)) {
+        boolean keepsFailing =
+            worker.failureStreak().get() > MAX_FAILURE_COUNT * runner.getSlotCount();
+        if (maintainer.findHealthyScheduler() instanceof IndexScheduler scheduler
+            && (scheduler.isSettled(MAX_FAILURE_COUNT)
+                || (keepsFailing && scheduler.getLastError() != null))) {
           return scheduler.getLastError();
         }
         var _ = completions.tryAcquire(PASS_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);

@@ -111,6 +111,22 @@ public final class StoreMaintainer {
     return lastError;
   }
 
+  /** Makes the partitions follow {@code count} workers without a wait for further ones. */
+  void expectWorkers(int count) {
+    workerCount = count;
+    joinNanos = clock.getNanos() - MAX_JOIN_WAIT.toNanos();
+  }
+
+  /** Returns the scheduler whose last pass has succeeded and found no damage, or null. */
+  @Nullable IndexScheduler findHealthyScheduler() {
+    return failureCount == 0 && damage == null ? scheduler : null;
+  }
+
+  /** Returns how many steps in a row have failed. */
+  int getFailureCount() {
+    return failureCount;
+  }
+
   private void runStep(Runnable step) {
     if (failureCount > 0 && clock.getNanos() - retryNanos < 0) {
       return;

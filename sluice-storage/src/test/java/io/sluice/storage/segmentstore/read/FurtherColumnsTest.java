@@ -152,7 +152,7 @@ class FurtherColumnsTest extends CatalogFixture {
                     node.getPool(),
                     1,
                     IndexLimits.DEFAULT)
-                .indexCatalog(generation, catalog, 1, () -> {}))
+                .indexCatalog(storage.describeStore("tenant_id"), catalog, 1, () -> {}))
         .isNull();
     long tableId = IndexPlanner.describeTable(catalog, catalog.findTable("t")).computeTableId();
     return generation.getTableLog(tableId).readLatest().state().rowIdLimit();
