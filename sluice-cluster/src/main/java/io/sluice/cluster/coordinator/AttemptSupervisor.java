@@ -53,8 +53,6 @@ final class AttemptSupervisor {
     }
   }
 
-  static final Duration NO_WORKER_TIMEOUT = Duration.ofSeconds(15);
-
   private final CoordinatorContext context;
   private final QueryExecution execution;
   private final QueryRecord record;
@@ -98,7 +96,7 @@ final class AttemptSupervisor {
   static QueryException createNoWorkerError() {
     return new QueryException(
         SqlState.CANNOT_CONNECT_NOW,
-        "no worker was available within timeout_millis=" + NO_WORKER_TIMEOUT.toMillis());
+        "no worker was available within timeout_millis=" + FaultTimeouts.NO_WORKER_TIMEOUT.toMillis());
   }
 
   CostModel getCostModel() {
@@ -133,9 +131,9 @@ final class AttemptSupervisor {
   void beginAttempt() {
     ClusterView view = context.membership().getView();
     if (view.workers().getWorkerCount() == 0) {
-      waitForViewChange(State.AWAITING_WORKER, workerTimer, NO_WORKER_TIMEOUT.toNanos());
+      waitForViewChange(State.AWAITING_WORKER, workerTimer, FaultTimeouts.NO_WORKER_TIMEOUT.toNanos());
     } else if (!retryPolicy.getWorkerLosses().allowsAttempt(view)) {
-      waitForViewChange(State.AWAITING_REJOIN, rejoinTimer, WorkerLosses.REJOIN_TIMEOUT_NANOS);
+      waitForViewChange(State.AWAITING_REJOIN, rejoinTimer, FaultTimeouts.REJOIN_TIMEOUT.toNanos());
     } else {
       changeState(State.ATTEMPTING);
       queueAttempt(view);

@@ -4,15 +4,11 @@ import io.sluice.cluster.placement.Placement;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.runtime.io.Clock;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Bounds the sum of one query's waits for failed links between workers. Confined to its mailbox.
  */
 final class LinkWatchdog {
-  /** An attempt that computes opens its links at once, and a silent one fails within this time. */
-  private static final long MAX_DETECTION_NANOS = TimeUnit.SECONDS.toNanos(12);
-
   private final Clock clock;
   private final AttemptSupervisor supervisor;
   private final ResultDelivery delivery;
@@ -44,7 +40,7 @@ final class LinkWatchdog {
   /** Records that a link between the workers of {@code attempt} has failed. */
   void recordLinkFailure(Attempt attempt) {
     long ageNanos = attempt.getStalls().computeAgeNanos(clock.getNanos());
-    if (attempt.getStalls().hasProgressed() && ageNanos <= MAX_DETECTION_NANOS) {
+    if (attempt.getStalls().hasProgressed() && ageNanos <= FaultTimeouts.MAX_LINK_TIMEOUT.toNanos()) {
       // The link may have been cut from the start, so the attempt's work was only a wait.
       policy.recordLinkWait(false, ageNanos, attempt.getPlacement());
       return;
@@ -53,7 +49,7 @@ final class LinkWatchdog {
     // Beyond the time in which a link fails, a committed attempt may have waited for its client.
     policy.recordLinkWait(
         attempt.getStalls().hasProgressed(),
-        delivery.isCommitted() ? Math.min(waitNanos, RetryPolicy.LINK_TIMEOUT_NANOS) : waitNanos,
+        delivery.isCommitted() ? Math.min(waitNanos, FaultTimeouts.LINK_TIMEOUT.toNanos()) : waitNanos,
         attempt.getPlacement());
   }
 

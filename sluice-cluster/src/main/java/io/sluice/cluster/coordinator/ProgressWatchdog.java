@@ -14,25 +14,6 @@ import org.jspecify.annotations.Nullable;
  * with the first report or fault, which most short queries do not have.
  */
 final class ProgressWatchdog {
-  private static final Duration TICK_INTERVAL = Duration.ofMillis(500);
-
-  /** After this wait, a query is hedged once without the workers whose reads are stalled. */
-  private static final Duration HEDGE_DELAY = Duration.ofSeconds(6);
-
-  private static final Duration MAX_WAIT = Duration.ofSeconds(26);
-
-  /** An attempt that starts shortly before {@link #MAX_WAIT} still gets this long to progress. */
-  private static final Duration MIN_ATTEMPT_WAIT = Duration.ofSeconds(3);
-
-  /** Earlier progress of an attempt may only repeat what preceded the wait of the previous one. */
-  private static final Duration MIN_RECOVERY_TIME = Duration.ofSeconds(5);
-
-  /** A worker that keeps pausing still supplies a few rows between its pauses. */
-  private static final Duration MAX_INTERMITTENT_WAIT = Duration.ofSeconds(8);
-
-  /** After this time on slow workers that are not ejected, a query tries to do without them. */
-  private static final Duration MAX_SLOW_WORKER_WAIT = Duration.ofSeconds(4);
-
   private final QueryExecution execution;
   private final MailboxTimer timer;
   private boolean isActive;
@@ -70,7 +51,7 @@ final class ProgressWatchdog {
   /** Records a worker's report on a live attempt. */
   void recordReport(boolean hasProgressed) {
     if (hasProgressed) {
-      inheritedTickCount = hasLasted(attemptTickCount, MIN_RECOVERY_TIME) ? 0 : inheritedTickCount;
+      inheritedTickCount = hasLasted(attemptTickCount, FaultTimeouts.MIN_PROGRESS_TIME) ? 0 : inheritedTickCount;
       waitTickCount = inheritedTickCount;
     }
     isActive = true;
@@ -92,7 +73,7 @@ final class ProgressWatchdog {
   /** Continues after a wait that does not count; see {@link AttemptSupervisor#waitsForWorkers}. */
   void resumeTimer() {
     if (isActive && !timer.isRunning()) {
-      timer.startTimer(TICK_INTERVAL.toNanos());
+      timer.startTimer(FaultTimeouts.WATCHDOG_TICK.toNanos());
     }
   }
 
@@ -110,27 +91,27 @@ final class ProgressWatchdog {
     resumeTimer();
     int attemptWaitTickCount = waitTickCount - inheritedTickCount;
     if (fault != null
-        && hasLasted(waitTickCount, MAX_WAIT)
-        && hasLasted(attemptWaitTickCount, MIN_ATTEMPT_WAIT)) {
+        && hasLasted(waitTickCount, FaultTimeouts.MAX_WAIT)
+        && hasLasted(attemptWaitTickCount, FaultTimeouts.MIN_ATTEMPT_WAIT)) {
       execution.failQuery(
           new QueryException(
               SqlState.CONNECTION_FAILURE,
               "the query has made no progress for elapsed_millis=%d after a fault: %s"
-                  .formatted(TICK_INTERVAL.toMillis() * waitTickCount, fault)));
+                  .formatted(FaultTimeouts.WATCHDOG_TICK.toMillis() * waitTickCount, fault)));
     } else if (supervisor.findIntermittentWorker() instanceof Member worker) {
-      if (hasLasted(++intermittentTickCount, MAX_INTERMITTENT_WAIT)) {
+      if (hasLasted(++intermittentTickCount, FaultTimeouts.MAX_INTERMITTENT_WAIT)) {
         supervisor.failOldestAttempt(worker);
       }
     } else if (supervisor.waitsForSlowWorker()
-        && hasLasted(++slowWorkerTickCount, MAX_SLOW_WORKER_WAIT)
+        && hasLasted(++slowWorkerTickCount, FaultTimeouts.MAX_SLOW_WORKER_WAIT)
         && supervisor.tryLeaveSlowWorkers()) {
       slowWorkerTickCount = 0;
-    } else if (!hasHedged && hasLasted(attemptWaitTickCount, HEDGE_DELAY)) {
+    } else if (!hasHedged && hasLasted(attemptWaitTickCount, FaultTimeouts.STALLED_READ_WAIT)) {
       hasHedged = supervisor.tryHedgeStalledReads();
     }
   }
 
   private static boolean hasLasted(int tickCount, Duration duration) {
-    return TICK_INTERVAL.multipliedBy(tickCount).compareTo(duration) >= 0;
+    return FaultTimeouts.WATCHDOG_TICK.multipliedBy(tickCount).compareTo(duration) >= 0;
   }
 }

@@ -551,7 +551,7 @@ final class QueryExecution implements QueryHandle {
     }
     changeState(State.AWAITING_TENANT_SLOT);
     admissionWait.beginWait(new Backlogs.Key(query.tenant(), Backlogs.Resource.TENANT_SLOT, 0));
-    slotOwnerTimer.startTimer(AttemptSupervisor.NO_WORKER_TIMEOUT.toNanos());
+    slotOwnerTimer.startTimer(FaultTimeouts.NO_WORKER_TIMEOUT.toNanos());
     tenantSlot =
         context
             .tenantSlots()
@@ -563,7 +563,7 @@ final class QueryExecution implements QueryHandle {
     if (context.membership().getView().workers().getWorkerCount() == 0) {
       failQuery(AttemptSupervisor.createNoWorkerError());
     } else {
-      slotOwnerTimer.startTimer(AttemptSupervisor.NO_WORKER_TIMEOUT.toNanos());
+      slotOwnerTimer.startTimer(FaultTimeouts.NO_WORKER_TIMEOUT.toNanos());
     }
   }
 

@@ -7,7 +7,6 @@ import io.sluice.execution.spill.SpillFile;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.runtime.scheduler.PriorityLevels;
-import io.sluice.runtime.transport.TransportConfig;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -29,32 +28,14 @@ final class RetryPolicy {
 
   private static final long FIRST_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-  /** The time in which a silent link fails. */
-  static final long LINK_TIMEOUT_NANOS =
-      TransportConfig.DEFAULT_HEARTBEAT_INTERVAL.toNanos() * TransportConfig.MISSED_HEARTBEAT_LIMIT;
-
-  /**
-   * Bounds the consecutive waits for links of a query that then runs on one worker. Within 30 s,
-   * that leaves its scans their 5 s for peers behind the same links, and time to run.
-   */
-  private static final long MAX_REPLACEABLE_LINK_WAIT_NANOS = TimeUnit.SECONDS.toNanos(20);
-
   /** One worker would take too long for a heavy query of more workers, which fails instead. */
   private static final int MAX_REPLACED_WORKER_COUNT = 8;
-
-  /** Bounds those of a query that then fails. */
-  private static final long MAX_LINK_WAIT_NANOS = TimeUnit.SECONDS.toNanos(25);
-
-  /** After shorter waits, the timeout of a link's handshake bounds their sum well enough. */
-  private static final long MIN_LINK_WAIT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** Each takes up to 5 s, and a query of a whole table may never get a snapshot. */
   private static final int MAX_UNCERTAIN_REFRESH_COUNT = 4;
 
-  /** A heavy query gets this many retries after changed files, and more only within the period. */
+  /** A heavy query gets this many retries after changed files, and more only until the deadline. */
   private static final int MIN_REFRESH_COUNT = 2;
-
-  private static final long REFRESH_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final RetryBudget budget;
   private final long maxMemoryBytes;
@@ -151,7 +132,7 @@ final class RetryPolicy {
   void recordLinkWait(boolean hasProgressed, long waitNanos, Placement placement) {
     linkWaitNanos = waitNanos + (hasProgressed ? 0 : linkWaitNanos);
     boolean exceedsLimit =
-        Math.max(waitNanos, LINK_TIMEOUT_NANOS) > computeRemainingLinkWait(placement);
+        Math.max(waitNanos, FaultTimeouts.LINK_TIMEOUT.toNanos()) > computeRemainingLinkWait(placement);
     avoidsLinks |= exceedsLimit && canRunOnOneWorker(placement);
     hasExhaustedLinkWait = exceedsLimit && !avoidsLinks;
   }
@@ -162,12 +143,12 @@ final class RetryPolicy {
 
   /** Returns whether the waits for failed links leave less time than a handshake may take. */
   boolean hasWaitedForLinks() {
-    return linkWaitNanos >= MIN_LINK_WAIT_NANOS;
+    return linkWaitNanos >= FaultTimeouts.MIN_LINK_WAIT.toNanos();
   }
 
   /** Returns the nanoseconds that the current series of waits for links may still last. */
   long computeRemainingLinkWait(Placement placement) {
-    return (canRunOnOneWorker(placement) ? MAX_REPLACEABLE_LINK_WAIT_NANOS : MAX_LINK_WAIT_NANOS)
+    return (canRunOnOneWorker(placement) ? FaultTimeouts.MAX_REPLACEABLE_LINK_WAIT.toNanos() : FaultTimeouts.MAX_LINK_WAIT.toNanos())
         - linkWaitNanos;
   }
 
@@ -184,7 +165,7 @@ final class RetryPolicy {
    */
   boolean tryChargeRefresh(long ageNanos, long cpuNanos) {
     boolean isHeavy = cpuNanos / attemptCount > PriorityLevels.MAX_LIGHT_CPU_NANOS;
-    boolean hasExpired = ++refreshCount > MIN_REFRESH_COUNT && ageNanos >= REFRESH_PERIOD_NANOS;
+    boolean hasExpired = ++refreshCount > MIN_REFRESH_COUNT && ageNanos >= FaultTimeouts.DEADLINE.toNanos();
     return !(isHeavy && hasExpired) && tryChargeAttempt();
   }
 

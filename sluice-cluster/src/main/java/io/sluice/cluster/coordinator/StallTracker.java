@@ -12,9 +12,6 @@ final class StallTracker {
   /** A longer interval between two reports is a wait. */
   private static final long MAX_REPORT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** Work of this duration without a wait is progress. */
-  private static final long MIN_PROGRESS_NANOS = TimeUnit.SECONDS.toNanos(5);
-
   private long startNanos;
   private long lastWorkNanos;
   private long workNanos;
@@ -35,7 +32,7 @@ final class StallTracker {
       return;
     }
     workNanos += intervalNanos;
-    if (workNanos >= MIN_PROGRESS_NANOS) {
+    if (workNanos >= FaultTimeouts.MIN_PROGRESS_TIME.toNanos()) {
       endedWaitNanos = 0;
       hasProgressed = true;
     }

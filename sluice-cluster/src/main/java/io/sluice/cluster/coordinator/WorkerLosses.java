@@ -19,9 +19,6 @@ import org.jspecify.annotations.Nullable;
  * another domain has workers. Confined to the query's mailbox.
  */
 final class WorkerLosses {
-  /** A process that has only lost its connection joins again within this time. */
-  static final long REJOIN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
-
   /** A loss that is reported sooner after the start message happened before that arrived. */
   private static final long MIN_RUN_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
