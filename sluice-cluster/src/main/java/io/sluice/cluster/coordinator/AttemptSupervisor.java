@@ -96,7 +96,8 @@ final class AttemptSupervisor {
   static QueryException createNoWorkerError() {
     return new QueryException(
         SqlState.CANNOT_CONNECT_NOW,
-        "no worker was available within timeout_millis=" + FaultTimeouts.NO_WORKER_TIMEOUT.toMillis());
+        "no worker was available within timeout_millis="
+            + FaultTimeouts.NO_WORKER_TIMEOUT.toMillis());
   }
 
   CostModel getCostModel() {
@@ -131,7 +132,8 @@ final class AttemptSupervisor {
   void beginAttempt() {
     ClusterView view = context.membership().getView();
     if (view.workers().getWorkerCount() == 0) {
-      waitForViewChange(State.AWAITING_WORKER, workerTimer, FaultTimeouts.NO_WORKER_TIMEOUT.toNanos());
+      waitForViewChange(
+          State.AWAITING_WORKER, workerTimer, FaultTimeouts.NO_WORKER_TIMEOUT.toNanos());
     } else if (!retryPolicy.getWorkerLosses().allowsAttempt(view)) {
       waitForViewChange(State.AWAITING_REJOIN, rejoinTimer, FaultTimeouts.REJOIN_TIMEOUT.toNanos());
     } else {

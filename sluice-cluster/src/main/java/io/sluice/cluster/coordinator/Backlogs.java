@@ -17,8 +17,11 @@ final class Backlogs {
   /** An interval counts as at most this many mean intervals, so one pause predicts no long wait. */
   private static final int OUTLIER_FACTOR = 16;
 
-  /** A prediction is at most this many times the age of the backlog that it is based on. */
-  private static final int EXTRAPOLATION_FACTOR = 10;
+  /**
+   * A prediction is at most this many times the age of the backlog that it is based on. A queue's
+   * rate rises as those of smaller queries and tenants drain.
+   */
+  private static final int EXTRAPOLATION_FACTOR = 2;
 
   /** What a query waits for. */
   enum Resource {

@@ -4,8 +4,8 @@ import io.sluice.runtime.transport.TransportConfig;
 import java.time.Duration;
 
 /**
- * The waits of a query after a fault. All follow from the deadline that docs/guarantees.md promises,
- * and from the time in which a silent link fails.
+ * The waits of a query after a fault. All follow from the deadline that docs/guarantees.md
+ * promises, and from the time in which a silent link fails.
  */
 final class FaultTimeouts {
   /** Within this time of a fault, a query has ended or progresses again. */
@@ -49,7 +49,9 @@ final class FaultTimeouts {
   /** After this wait, a query is hedged once without the workers whose reads are stalled. */
   static final Duration STALLED_READ_WAIT = DEADLINE.dividedBy(5);
 
-  /** A worker that keeps pausing still supplies a few rows, but gets no longer than a silent one. */
+  /**
+   * A worker that keeps pausing still supplies a few rows, but gets no longer than a silent one.
+   */
   static final Duration MAX_INTERMITTENT_WAIT = LINK_TIMEOUT;
 
   /** After this time on slow workers that are not ejected, a query tries to do without them. */

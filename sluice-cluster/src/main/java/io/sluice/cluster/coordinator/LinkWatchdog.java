@@ -40,7 +40,8 @@ final class LinkWatchdog {
   /** Records that a link between the workers of {@code attempt} has failed. */
   void recordLinkFailure(Attempt attempt) {
     long ageNanos = attempt.getStalls().computeAgeNanos(clock.getNanos());
-    if (attempt.getStalls().hasProgressed() && ageNanos <= FaultTimeouts.MAX_LINK_TIMEOUT.toNanos()) {
+    if (attempt.getStalls().hasProgressed()
+        && ageNanos <= FaultTimeouts.MAX_LINK_TIMEOUT.toNanos()) {
       // The link may have been cut from the start, so the attempt's work was only a wait.
       policy.recordLinkWait(false, ageNanos, attempt.getPlacement());
       return;
@@ -49,7 +50,9 @@ final class LinkWatchdog {
     // Beyond the time in which a link fails, a committed attempt may have waited for its client.
     policy.recordLinkWait(
         attempt.getStalls().hasProgressed(),
-        delivery.isCommitted() ? Math.min(waitNanos, FaultTimeouts.LINK_TIMEOUT.toNanos()) : waitNanos,
+        delivery.isCommitted()
+            ? Math.min(waitNanos, FaultTimeouts.LINK_TIMEOUT.toNanos())
+            : waitNanos,
         attempt.getPlacement());
   }
 

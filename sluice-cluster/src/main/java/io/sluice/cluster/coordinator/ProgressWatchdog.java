@@ -51,7 +51,8 @@ final class ProgressWatchdog {
   /** Records a worker's report on a live attempt. */
   void recordReport(boolean hasProgressed) {
     if (hasProgressed) {
-      inheritedTickCount = hasLasted(attemptTickCount, FaultTimeouts.MIN_PROGRESS_TIME) ? 0 : inheritedTickCount;
+      inheritedTickCount =
+          hasLasted(attemptTickCount, FaultTimeouts.MIN_PROGRESS_TIME) ? 0 : inheritedTickCount;
       waitTickCount = inheritedTickCount;
     }
     isActive = true;

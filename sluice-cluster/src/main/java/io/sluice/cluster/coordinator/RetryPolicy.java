@@ -132,7 +132,8 @@ final class RetryPolicy {
   void recordLinkWait(boolean hasProgressed, long waitNanos, Placement placement) {
     linkWaitNanos = waitNanos + (hasProgressed ? 0 : linkWaitNanos);
     boolean exceedsLimit =
-        Math.max(waitNanos, FaultTimeouts.LINK_TIMEOUT.toNanos()) > computeRemainingLinkWait(placement);
+        Math.max(waitNanos, FaultTimeouts.LINK_TIMEOUT.toNanos())
+            > computeRemainingLinkWait(placement);
     avoidsLinks |= exceedsLimit && canRunOnOneWorker(placement);
     hasExhaustedLinkWait = exceedsLimit && !avoidsLinks;
   }
@@ -148,7 +149,9 @@ final class RetryPolicy {
 
   /** Returns the nanoseconds that the current series of waits for links may still last. */
   long computeRemainingLinkWait(Placement placement) {
-    return (canRunOnOneWorker(placement) ? FaultTimeouts.MAX_REPLACEABLE_LINK_WAIT.toNanos() : FaultTimeouts.MAX_LINK_WAIT.toNanos())
+    return (canRunOnOneWorker(placement)
+            ? FaultTimeouts.MAX_REPLACEABLE_LINK_WAIT.toNanos()
+            : FaultTimeouts.MAX_LINK_WAIT.toNanos())
         - linkWaitNanos;
   }
 
@@ -165,7 +168,8 @@ final class RetryPolicy {
    */
   boolean tryChargeRefresh(long ageNanos, long cpuNanos) {
     boolean isHeavy = cpuNanos / attemptCount > PriorityLevels.MAX_LIGHT_CPU_NANOS;
-    boolean hasExpired = ++refreshCount > MIN_REFRESH_COUNT && ageNanos >= FaultTimeouts.DEADLINE.toNanos();
+    boolean hasExpired =
+        ++refreshCount > MIN_REFRESH_COUNT && ageNanos >= FaultTimeouts.DEADLINE.toNanos();
     return !(isHeavy && hasExpired) && tryChargeAttempt();
   }
 

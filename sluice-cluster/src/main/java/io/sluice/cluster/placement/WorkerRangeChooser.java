@@ -42,6 +42,12 @@ final class WorkerRangeChooser {
    */
   private static final int OVERLOAD_FACTOR = 3;
 
+  /** The second owner of a whole tenant takes its queries only if it is this many times faster. */
+  private static final double MIN_AVOIDED_SLOWDOWN = 2.5;
+
+  /** The second owner's reads from its disk take about as long as a scan of this many rows. */
+  private static final long MOVE_ROW_COUNT = 1_000_000;
+
   private final boolean isInteractive;
   private final IntSupplier attemptCount;
   private final KeyLoad keyLoad = new KeyLoad();
@@ -81,8 +87,11 @@ final class WorkerRangeChooser {
         keyLoad.recordWork(key, workerCount * TenantTraffic.ATTEMPT_COST_ROWS + rowCount);
     WorkerRing.Owners owners = ring.findOwners(key);
     int chosenIndex = owners.firstIndex();
+    Member firstOwner = ring.getWorker(chosenIndex);
+    Member secondOwner = ring.getWorker(owners.secondIndex());
     if (owners.hasStandby()
-        && isSlowAndBusy(ring.getWorker(chosenIndex), ring.getWorker(owners.secondIndex()))) {
+        && (isSlowAndBusy(firstOwner, secondOwner)
+            || (workerCount == 1 && isMuchSlower(firstOwner, secondOwner, rowCount)))) {
       chosenIndex = owners.secondIndex();
     }
     if (share * ringSize < MIN_REPLICATED_LOAD * workerCount
@@ -90,15 +99,14 @@ final class WorkerRangeChooser {
       return chosenIndex;
     }
     if (!owners.isReplicable()) {
-      Member second = ring.getWorker(owners.secondIndex());
       boolean isOverloaded =
           isInteractive
               && sumLoad(ring, chosenIndex, 1)
-                  > OVERLOAD_FACTOR * (second.getWorkPerThread() + rowCount);
+                  > OVERLOAD_FACTOR * (secondOwner.getWorkPerThread() + rowCount);
       return isOverloaded
               && owners.hasStandby()
-              && second.getCacheProgress().hasStoredStandbyRows()
-              && !isSlowAndBusy(second, ring.getWorker(chosenIndex))
+              && secondOwner.getCacheProgress().hasStoredStandbyRows()
+              && !isSlowAndBusy(secondOwner, ring.getWorker(chosenIndex))
           ? owners.secondIndex()
           : chosenIndex;
     }
@@ -131,6 +139,18 @@ final class WorkerRangeChooser {
       }
     }
     return chosenIndex;
+  }
+
+  /** Returns whether {@code alternative} would finish {@code rowCount} rows far sooner. */
+  private static boolean isMuchSlower(Member worker, Member alternative, long rowCount) {
+    double slowdown = worker.getSlowdown().getFactor();
+    double otherSlowdown = alternative.getSlowdown().getFactor();
+    return slowdown >= MIN_AVOIDED_SLOWDOWN * otherSlowdown
+        && slowdown * (double) rowCount + (double) worker.getWorkPerThread()
+            > otherSlowdown * (double) (rowCount + MOVE_ROW_COUNT)
+                + (double) alternative.getWorkPerThread()
+        && !alternative.getCacheProgress().isFillingCache()
+        && !alternative.isSlowerThan(worker);
   }
 
   private boolean isSlowAndBusy(Member worker, Member alternative) {

@@ -316,6 +316,20 @@ class QueryPlacerTest {
     assertThat(listWorkers(placeQuery(query, 0, view))).containsExactly(owner);
   }
 
+  @ParameterizedTest
+  @CsvSource({"2, 500000, false", "5, 500000, true", "5, 100000, false"})
+  void movesATenantFromAMuchSlowerOwnerIfThatSavesMilliseconds(
+      double slowdown, long rowCount, boolean isMoved) {
+    ClusterView view = TestMembers.createView(TestMembers.createWorkers(8, 1));
+    PrunedQuery query = createTenantQuery(1, rowCount);
+    Member owner = listWorkers(placeQuery(query, 0, view)).getFirst();
+
+    IntStream.range(0, 50)
+        .forEach(_ -> owner.getSlowdown().recordCpuFactor(slowdown, 1_000_000_000));
+
+    assertThat(listWorkers(placeQuery(query, 0, view)).contains(owner)).isNotEqualTo(isMoved);
+  }
+
   @Test
   void usesABusyHolderRatherThanAnIdleOwnerThatLacksTheUnit() {
     List<Member> workers = TestMembers.createWorkers(2, 1);
