@@ -35,10 +35,15 @@ public final class ArrayPool<T> {
 
   /** Returns an array of exactly {@code length} elements, with any content. */
   public T takeArray(int length) {
+    return takeArray(length, length);
+  }
+
+  /** Returns an idle array within the inclusive bounds, or else a new one of {@code length}. */
+  public T takeArray(int length, int maxLength) {
     synchronized (this) {
       for (Iterator<IdleArray<T>> remaining = idleArrays.iterator(); remaining.hasNext(); ) {
         IdleArray<T> idle = remaining.next();
-        if (idle.length() == length) {
+        if (idle.length() >= length && idle.length() <= maxLength) {
           remaining.remove();
           T array = idle.array().get();
           if (array != null) {

@@ -63,6 +63,12 @@ final class CompactionQueue {
 
   void followLog(TableManifest latest, long nanos) {
     if (latest.version() > manifest.version()) {
+      if (manifest.version() == 0) {
+        dueRowId =
+            latest.level0().isEmpty()
+                ? latest.rowIdLimit()
+                : latest.level0().getFirst().firstRowId();
+      }
       latest.retiredRowIds().keySet().forEach(this::getBacklog);
       addBatches(latest, nanos);
       if (!latest.removals().isEmpty()
@@ -137,8 +143,9 @@ final class CompactionQueue {
         .orElse(purgeVersion);
   }
 
-  long countRows() {
-    return backlogs.values().stream().mapToLong(backlog -> backlog.rowCount).sum();
+  /** Returns the rows that were indexed after the last {@link #flushLevel0}. */
+  long countUnflushedRows() {
+    return manifest.rowIdLimit() - dueRowId;
   }
 
   int getMaxFailureCount() {

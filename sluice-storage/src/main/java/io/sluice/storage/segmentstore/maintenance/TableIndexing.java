@@ -25,7 +25,9 @@ import org.jspecify.annotations.Nullable;
  * only its own parts. Not thread-safe.
  */
 final class TableIndexing {
-  /** Level 0 with one part in this many of the rows is compacted as soon as indexing pauses. */
+  /**
+   * After one part in this many of the rows, all level 0 is compacted as soon as indexing pauses.
+   */
   private static final int BACKFILL_DIVISOR = 8;
 
   private record FinishedBatch(IndexedBatch batch, long startNanos) {}
@@ -101,12 +103,13 @@ final class TableIndexing {
     }
     parts.releaseDelayedParts(nanos);
     compactions.followLog(getManifest(), nanos);
+    boolean endsBackfill =
+        snapshot != null
+            && (compactions.countUnflushedRows() - parts.getWaitingRowCount()) * BACKFILL_DIVISOR
+                >= snapshot.getRowCount();
     if (parts.getWaitingRowCount() < limits.minTaskRowCount()
         && !parts.hasTakenParts()
-        && (nanos - changeNanos >= limits.compactionPause().toNanos()
-            || (snapshot != null
-                && compactions.countRows() * BACKFILL_DIVISOR
-                    >= snapshot.getRowCount() + parts.getWaitingRowCount() * BACKFILL_DIVISOR))) {
+        && (endsBackfill || nanos - changeNanos >= limits.compactionPause().toNanos())) {
       compactions.flushLevel0();
     }
   }

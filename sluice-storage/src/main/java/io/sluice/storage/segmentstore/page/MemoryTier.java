@@ -48,6 +48,7 @@ final class MemoryTier {
   private static final int MIN_POOLED_BYTES = 16 << 10;
 
   private static final int SIZES_PER_DOUBLING = 8;
+  private static final int MAX_EXTRA_SIZE_COUNT = 2;
   private static final int POOL_BYTES_PER_VICTIM = 64 << 10;
 
   private final MemoryPool pool;
@@ -97,8 +98,12 @@ final class MemoryTier {
     }
     int step = Integer.highestOneBit(length) / SIZES_PER_DOUBLING;
     arrayLength = Math.ceilDiv(length, step) * step + PageDecoder.PADDING_BYTES;
-    reserve(arrayLength);
-    return arrays.takeArray(arrayLength);
+    // The reservation comes first, since the pages that it evicts supply the array.
+    int maxLength = arrayLength + MAX_EXTRA_SIZE_COUNT * step;
+    reserve(maxLength);
+    byte[] array = arrays.takeArray(arrayLength, maxLength);
+    memory.release(maxLength - array.length);
+    return array;
   }
 
   void releaseArray(byte[] array) {

@@ -111,6 +111,14 @@ class StoreMaintainerTest {
   }
 
   @Test
+  void compactsBackfillWithoutWaitingForAPause() {
+    addPart(600);
+    addPart(600);
+    leadFor(startCoordinator(), LIMITS.compactionPause().minusSeconds(1));
+    assertCaughtUp();
+  }
+
+  @Test
   void batchesSteadyArrivals() {
     addPart(8000);
     StoreMaintainer maintainer = startCoordinator();
