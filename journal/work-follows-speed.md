@@ -57,3 +57,12 @@ Four workers of one thread, each pinned to a core that it shared with the coordi
 |---|---|
 | Nice 10 | 5.1, 8.0, 6.1 |
 | Nice 1 | 2.0, 3.6, 4.1 |
+
+On 32 machines, nice 1 lowered the share of credit in light queries' critical paths from 31% to 8%. The rate fell from 517 to 402 a second, but stolen time doubled in that single run, so it decided nothing. The default is still nice 10.
+
+## Hedges and restarts on 32 machines
+
+With holders chosen on arrival, one run had 517 light queries a second and a p99 of 0.78 s, against the release's 200 and 2.9 s. The machines were 70 to 91% busy. That run also had the segment store, so it does not show this change's own gain.
+
+No fault was injected, yet the coordinator called a worker slow 38 times, 33 of them for round trips, mostly of 13 to 60 ms, and suspected one 28 times. Each phase had 80 to 180 hedges, and the largest queries up to 1.35 attempts. A heavy query was restarted after 38 s.
+Among many machines one always pauses, and repeating the work of 31 for its sake costs more than it saves. A wide attempt now waits for as long as its CPU time before it is hedged, and a heavy one for half its age before it is replaced.

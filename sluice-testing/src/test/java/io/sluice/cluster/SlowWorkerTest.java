@@ -169,6 +169,22 @@ class SlowWorkerTest {
   }
 
   @Test
+  void keepsALongAttemptThroughABriefEjection() {
+    simulation.runFor(Duration.ofSeconds(2));
+    WORKER_IDS.forEach(workerId -> setCpuSlowdown(workerId, 200));
+    RecordedQuery query = cluster.startQuery(HEAVY_QUERY.replace("300", "300000"), 0);
+    simulation.runFor(Duration.ofSeconds(30));
+
+    setLinkDelay("w1", Duration.ofMillis(30));
+    cluster.runUntil(() -> listEjectedIds().contains("w1"));
+    setLinkDelay("w1", Duration.ZERO);
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(query.hasEnded()).isFalse();
+    assertThat(query.getHandle().takeSnapshot().attemptCount()).isOne();
+  }
+
+  @Test
   void leavesASlowWorkerThatIsTheLastOwnerOfAUnit() {
     setLinkDelay("w1", Duration.ofMillis(30));
     cluster.runUntil(() -> listEjectedIds().contains("w1"));

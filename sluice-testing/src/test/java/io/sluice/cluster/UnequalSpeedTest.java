@@ -6,6 +6,7 @@ import io.sluice.cluster.membership.Member;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
+import io.sluice.simulation.SimulatedNode;
 import io.sluice.simulation.Simulation;
 import io.sluice.storage.catalog.Catalog;
 import io.sluice.storage.catalog.MemoryCatalog;
@@ -15,6 +16,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A worker whose cores are slow, which none of the delays of ejection shows. */
 @Tag("slow")
@@ -58,6 +61,24 @@ class UnequalSpeedTest {
 
     double rate = measureRate(loop, Duration.ofSeconds(8));
     assertThat(rate).isGreaterThan(0.65 * healthyRate);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"700, 1", "6000, 2"})
+  void hedgesAWideQueryOnlyIfAPauseOutlastsItsCpuTime(int pauseMillis, int attemptCount) {
+    startNodes(ROW_COUNT);
+    String sql = STATEMENT + " AND tenant_id = 1";
+    IntStream.range(0, 3).forEach(_ -> cluster.runQuery(sql, 0));
+    RecordedQuery query = cluster.startQuery(sql, 0);
+    simulation.runFor(Duration.ofMillis(200));
+    SimulatedNode worker = cluster.getProcess("w2").host();
+
+    worker.pause();
+    simulation.scheduleAction(Duration.ofMillis(pauseMillis).toNanos(), worker::resume);
+
+    assertThat(simulation.runUntil(query::hasEnded, Duration.ofSeconds(4))).isTrue();
+    assertThat(query.getRows()).containsExactly(Integer.toString(ROW_COUNT));
+    assertThat(query.getHandle().takeSnapshot().attemptCount()).isEqualTo(attemptCount);
   }
 
   private void startNodes(int largeTenantRowCount) {

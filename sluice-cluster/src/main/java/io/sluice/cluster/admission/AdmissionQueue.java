@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AdmissionQueue {
   private final Executor grantExecutor;
+
+  private final LongAdder cpuWaitCount = new LongAdder();
+  private final LongAdder memoryWaitCount = new LongAdder();
 
   /** By node id. */
   @GuardedBy("this")
@@ -55,6 +59,16 @@ public final class AdmissionQueue {
     return waitingCount;
   }
 
+  /** Returns how many requests have waited for CPU time. */
+  public long getCpuWaitCount() {
+    return cpuWaitCount.sum();
+  }
+
+  /** Returns how many requests have waited although CPU time was free. */
+  public long getMemoryWaitCount() {
+    return memoryWaitCount.sum();
+  }
+
   /** Returns a ticket that is granted, or whose later grant runs {@code grantAction}. */
   public synchronized Ticket requestAdmission(AttemptDemand demand, Runnable grantAction) {
     Ticket ticket = createTicket(demand, grantAction);
@@ -63,6 +77,7 @@ public final class AdmissionQueue {
       grantTicket(ticket, ticket.getQueue(ticket.parts[0]));
     } else {
       ticket.hasWaited = true;
+      (fullestQueue.hasFreeCpuTime() ? memoryWaitCount : cpuWaitCount).increment();
       fullestQueue.addWaitingTicket(ticket);
       waitingCount++;
     }

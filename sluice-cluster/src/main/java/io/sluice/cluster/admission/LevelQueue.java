@@ -118,6 +118,10 @@ final class LevelQueue {
     return Math.max(utilization, (double) memoryBytes / computeMemoryLimit());
   }
 
+  boolean hasFreeCpuTime() {
+    return (double) load.cpuNanos < computeCpuLimit();
+  }
+
   void addCharge(Ticket ticket, Ticket.Part part) {
     AttemptDemand demand = ticket.demand;
     int threadCount = Math.min(demand.partitionCount(), worker.description.threadCount());

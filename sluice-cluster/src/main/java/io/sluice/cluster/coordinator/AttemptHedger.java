@@ -3,6 +3,7 @@ package io.sluice.cluster.coordinator;
 import io.sluice.cluster.membership.ClusterView;
 import io.sluice.cluster.membership.Member;
 import io.sluice.cluster.membership.Membership;
+import io.sluice.cluster.placement.Placement;
 import io.sluice.cluster.placement.QueryPlacer;
 import java.util.List;
 import java.util.Set;
@@ -23,6 +24,14 @@ final class AttemptHedger {
 
   /** Created when first needed, which few queries do. */
   private @Nullable MailboxTimer replacementTimer;
+
+  /** The workers that were slow when {@code replacementTimer} started. */
+  private List<Member> awaitedWorkers = List.of();
+
+  /** Runs while the hedge of a wide attempt is deferred. Created when first needed. */
+  private @Nullable MailboxTimer deferralTimer;
+
+  private boolean isDeferralOver;
 
   /** The query's age at which an attempt that was kept on a slow worker is replaced after all. */
   private long overdueAgeNanos = Long.MAX_VALUE;
@@ -49,6 +58,9 @@ final class AttemptHedger {
 
   void cancelTimer() {
     slowerWorkerTimer.cancelTimer();
+    if (deferralTimer != null) {
+      deferralTimer.cancelTimer();
+    }
     if (replacementTimer != null) {
       replacementTimer.cancelTimer();
     }
@@ -60,15 +72,16 @@ final class AttemptHedger {
     ClusterView view = membership.getView();
     if (!delivery.isCommitted()
         && HedgePolicy.needsHedgeForSuspicion(attempts, view)
+        && !tryDeferHedge(attempts.getLast())
         && policy.tryChargeHedge(attempts.getLast())) {
       supervisor.addAttempt(view);
     }
   }
 
   /**
-   * Hedges an interactive attempt on a slow worker. Any other is replaced, if that pays: two heavy
-   * attempts would compete for memory and threads. Scanned rows do not tell how long the exchanges
-   * will take, so an attempt that is kept gets only as much time again as the query has had. A
+   * Hedges an interactive attempt on a slow worker. Any other is replaced, because two heavy
+   * attempts would compete for memory and threads. Most slowness is brief, so the worker first gets
+   * half as much time again as the query has had, or as much if it has scanned most of its rows. A
    * worker that keeps pausing gets none.
    */
   void handleSlowWorkers() {
@@ -79,12 +92,17 @@ final class AttemptHedger {
     Attempt attempt = attempts.getFirst();
     if (attempt.getPlacement().isInteractive()) {
       hedgeSlowerAttempt();
-    } else if (!tryReplaceAttempt(worker -> hasMuchWorkLeft(attempt, worker))) {
+    } else if (!tryReplaceAttempt(
+        worker -> worker.isIntermittent() && attempt.waitsForWorker(worker))) {
       if (replacementTimer == null) {
         replacementTimer = execution.createTimer(this::replaceOverdueAttempt);
       }
       if (!replacementTimer.isRunning()) {
-        replacementTimer.startTimer(execution.getAgeNanos());
+        awaitedWorkers =
+            membership.getView().streamAvoidedWorkers().filter(attempt::waitsForWorker).toList();
+        boolean hasMuchWorkLeft =
+            awaitedWorkers.stream().anyMatch(worker -> hasMuchWorkLeft(attempt, worker));
+        replacementTimer.startTimer(execution.getAgeNanos() / (hasMuchWorkLeft ? 2 : 1));
       }
     }
   }
@@ -166,7 +184,16 @@ final class AttemptHedger {
   private void replaceOverdueAttempt() {
     List<Attempt> attempts = supervisor.getLiveAttempts();
     if (attempts.size() == 1 && !delivery.isCommitted()) {
-      tryReplaceAttempt(attempts.getFirst()::waitsForWorker);
+      Attempt attempt = attempts.getFirst();
+      if (!tryReplaceAttempt(
+              worker -> awaitedWorkers.contains(worker) && attempt.waitsForWorker(worker))
+          && membership
+              .getView()
+              .streamAvoidedWorkers()
+              .anyMatch(
+                  worker -> !awaitedWorkers.contains(worker) && attempt.waitsForWorker(worker))) {
+        handleSlowWorkers();
+      }
     }
   }
 
@@ -186,10 +213,41 @@ final class AttemptHedger {
     if (attempts.size() == 1 && !delivery.isCommitted()) {
       ClusterView view = membership.getView();
       Set<Member> slowerWorkers = findSlowerWorkers(attempts.getFirst(), view);
-      if (!slowerWorkers.isEmpty() && policy.tryChargeHedge(attempts.getFirst())) {
+      if (!slowerWorkers.isEmpty()
+          && !tryDeferHedge(attempts.getFirst())
+          && policy.tryChargeHedge(attempts.getFirst())) {
         supervisor.addAttempt(view.excludeWorkers(slowerWorkers));
       }
     }
+  }
+
+  /**
+   * Returns whether the hedge of {@code attempt} must wait. That of a wide one repeats the work of
+   * all its workers for the sake of one, and among many workers some always pauses briefly. So it
+   * first waits for as long as it would compute.
+   */
+  private boolean tryDeferHedge(Attempt attempt) {
+    Placement placement = attempt.getPlacement();
+    if (isDeferralOver || !Placement.isWide(placement.shares().size())) {
+      return false;
+    }
+    if (deferralTimer == null) {
+      deferralTimer = execution.createTimer(this::hedgeAfterDeferral);
+    }
+    if (!deferralTimer.isRunning()) {
+      long cpuNanos =
+          Math.max(
+              attempt.getCpuNanos(), supervisor.getCostModel().predictTotalCpuNanos(placement));
+      deferralTimer.startTimer(Math.min(cpuNanos, FaultTimeouts.MAX_HEDGE_DEFERRAL.toNanos()));
+    }
+    return true;
+  }
+
+  private void hedgeAfterDeferral() {
+    isDeferralOver = true;
+    handleSuspicion();
+    hedgeSlowerAttempt();
+    isDeferralOver = false;
   }
 
   /** A resumed result needs the plan variant that began it, so it stays where it is. */

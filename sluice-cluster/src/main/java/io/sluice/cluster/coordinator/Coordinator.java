@@ -291,6 +291,14 @@ public final class Coordinator implements QueryService {
             "Attempts that wait here for their workers' CPU time or memory.",
             context.admissionQueue().getWaitingCount()),
         new NodeMonitor.Metric(
+            "sluice_admission_cpu_waits_total",
+            "Attempts that were queued for their workers' CPU time.",
+            (double) context.admissionQueue().getCpuWaitCount()),
+        new NodeMonitor.Metric(
+            "sluice_admission_memory_waits_total",
+            "Attempts that were queued for their workers' memory, although CPU time was free.",
+            (double) context.admissionQueue().getMemoryWaitCount()),
+        new NodeMonitor.Metric(
             "sluice_spooled_result_bytes",
             "Bytes of unread results on disk.",
             (double) context.spoolSpace().getUsedBytes()),

@@ -57,5 +57,8 @@ final class FaultTimeouts {
   /** After this time on slow workers that are not ejected, a query tries to do without them. */
   static final Duration MAX_SLOW_WORKER_WAIT = LINK_TIMEOUT.dividedBy(2);
 
+  /** A hedge that is deferred for longer would gain little over the worker's eviction. */
+  static final Duration MAX_HEDGE_DEFERRAL = LINK_TIMEOUT.dividedBy(4);
+
   private FaultTimeouts() {}
 }

@@ -51,6 +51,8 @@ class AdmissionQueueTest {
   void limitsMemoryButKeepsEachThreadBusy() {
     assertThat(countGranted(requestMany(10, "a", LARGE_NANOS, POOL_BYTES / 20))).isEqualTo(4);
     assertThat(countGranted(requestMany(10, "a", 4 * LARGE_NANOS, POOL_BYTES))).isEqualTo(2);
+    assertThat(queue.getMemoryWaitCount()).isEqualTo(14);
+    assertThat(queue.getCpuWaitCount()).isZero();
   }
 
   @Test
