@@ -5,6 +5,7 @@ import io.sluice.cluster.placement.Placement;
 import io.sluice.cluster.placement.PrunedQuery;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.storage.catalog.IndexedSnapshot;
 import io.sluice.storage.segmentstore.read.StoreErrors;
 import io.sluice.storage.source.StatisticsContradiction;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,10 @@ final class AttemptRetrier {
         instanceof StatisticsContradiction contradiction) {
       context.catalog().distrustWriter(contradiction);
     }
+    if (StoreErrors.concernsStore(error)
+        && query.findIndexedSnapshot() instanceof IndexedSnapshot snapshot) {
+      context.catalog().reportStoreError(snapshot, error);
+    }
     if (error.getSqlState() == SqlState.UNDEFINED_FILE) {
       policy.getMissingFiles().recordMissingFile(worker, query.splits());
     }
@@ -62,7 +67,9 @@ final class AttemptRetrier {
    */
   long handleFailure(Placement placement, QueryException error, boolean isPlanned) {
     if (!delivery.hasDeliveredRows()) {
-      if (StoreErrors.concernsStore(error) && query.readsStore() && policy.tryChargeAttempt()) {
+      if (StoreErrors.concernsStore(error)
+          && query.findIndexedSnapshot() != null
+          && policy.tryChargeAttempt()) {
         execution.retryAfterStoreError(error);
         return RetryPolicy.NO_RETRY;
       } else if (RetryPolicy.needsNewSnapshot(error)) {

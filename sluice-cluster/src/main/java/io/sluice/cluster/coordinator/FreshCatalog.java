@@ -1,8 +1,10 @@
 package io.sluice.cluster.coordinator;
 
+import io.sluice.runtime.error.QueryException;
 import io.sluice.storage.catalog.Catalog;
 import io.sluice.storage.catalog.CatalogSnapshot;
 import io.sluice.storage.catalog.IndexLag;
+import io.sluice.storage.catalog.IndexedSnapshot;
 import io.sluice.storage.catalog.Split;
 import io.sluice.storage.catalog.SplitSelector;
 import io.sluice.storage.catalog.TableStatus;
@@ -41,6 +43,11 @@ final class FreshCatalog {
    */
   SplitSelector getSplitSelector(boolean readsOnlyFiles) {
     return readsOnlyFiles ? SplitSelector.FILES : source::selectSplits;
+  }
+
+  /** See {@link Catalog#reportStoreError}. */
+  void reportStoreError(IndexedSnapshot snapshot, QueryException error) {
+    source.reportStoreError(snapshot, error);
   }
 
   /** See {@link Catalog#refreshTables}. */

@@ -322,6 +322,7 @@ final class QueryExecution implements QueryHandle {
    */
   void retryAfterStoreError(QueryException error) {
     avoidsStore = hasRetriedStore || !StoreErrors.isOutdated(error);
+    avoidsShards |= avoidsStore;
     hasRetriedStore = true;
     planAgain();
   }

@@ -1,9 +1,11 @@
 package io.sluice.cluster.placement;
 
+import io.sluice.storage.catalog.IndexedSnapshot;
 import io.sluice.storage.catalog.Split;
 import io.sluice.storage.source.Shard;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,9 +31,14 @@ public record PrunedQuery(
     return splitCount;
   }
 
-  /** Returns whether some scan reads the segment store. */
-  public boolean readsStore() {
-    return splits.stream().flatMap(List::stream).anyMatch(split -> split.indexed() != null);
+  /** Returns what one of the scans reads from the segment store, or null if none reads it. */
+  public @Nullable IndexedSnapshot findIndexedSnapshot() {
+    return splits.stream()
+        .flatMap(List::stream)
+        .flatMap(split -> Stream.ofNullable(split.indexed()))
+        .map(Split.Indexed::snapshot)
+        .findFirst()
+        .orElse(null);
   }
 
   /** Returns whether some scan reads a shard key, which the query itself may not use. */

@@ -1,6 +1,9 @@
 package io.sluice.server.logic;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.sluice.cluster.config.NodeSettings;
+import io.sluice.server.cli.SluiceMain;
 import io.sluice.server.config.ByteSize;
 import io.sluice.server.config.NodeOptions;
 import io.sluice.server.node.SluiceNode;
@@ -14,6 +17,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import picocli.CommandLine;
@@ -41,7 +45,10 @@ final class LogicTestNode implements AutoCloseable {
     this(temporaryDirectory, rowsPerPartition, addedTablesSql, UnaryOperator.identity(), flags);
   }
 
-  /** {@code renamer} gives the stored name of each table and column. */
+  /**
+   * {@code renamer} gives the stored name of each table and column. A segment store in {@code
+   * flags} is built first.
+   */
   LogicTestNode(
       Path temporaryDirectory,
       long rowsPerPartition,
@@ -51,6 +58,15 @@ final class LogicTestNode implements AutoCloseable {
       throws IOException, SQLException {
     Path dataDirectory = temporaryDirectory.resolve("data");
     writeTables(dataDirectory, addedTablesSql, renamer);
+    for (String flag : flags) {
+      if (flag.startsWith("--segment-store=")) {
+        assertThat(
+                SluiceMain.createCommandLine(Map.of())
+                    .execute(
+                        "index", "--data=" + dataDirectory, flag, "--threads=1", "--memory=512MB"))
+            .isZero();
+      }
+    }
     NodeOptions options = new NodeOptions();
     new CommandLine(options)
         .registerConverter(ByteSize.class, ByteSize::parseSize)

@@ -29,16 +29,26 @@ class SqlLogicTest {
   /** Its planner chooses the parallel plan for one worker, whose joins share their tables. */
   private static LogicTestNode parallelNode;
 
+  /** It reads all tables from a segment store. */
+  private static LogicTestNode indexedNode;
+
   @BeforeAll
   static void startNode(@TempDir Path temporaryDirectory) throws IOException, SQLException {
     node = new LogicTestNode(temporaryDirectory.resolve("default"));
     parallelNode = new LogicTestNode(temporaryDirectory.resolve("parallel"), 1);
+    indexedNode =
+        new LogicTestNode(
+            temporaryDirectory.resolve("indexed"),
+            1,
+            "",
+            "--segment-store=" + temporaryDirectory.resolve("store"));
   }
 
   @AfterAll
   static void stopNode() {
     node.close();
     parallelNode.close();
+    indexedNode.close();
   }
 
   @TestFactory
@@ -58,6 +68,10 @@ class SqlLogicTest {
             DynamicTest.dynamicTest(
                 file.getFileName() + " rows_per_partition=1",
                 () -> runFile(parallelNode, file, "sluice.partition_count = 0")));
+        tests.add(
+            DynamicTest.dynamicTest(
+                file.getFileName() + " segment_store",
+                () -> runFile(indexedNode, file, "sluice.partition_count = 0")));
         tests.add(
             DynamicTest.dynamicTest(
                 file.getFileName() + " optimizer_rewrites=off",

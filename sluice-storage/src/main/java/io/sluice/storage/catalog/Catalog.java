@@ -2,6 +2,7 @@ package io.sluice.storage.catalog;
 
 import io.sluice.columnar.Column;
 import io.sluice.columnar.Value;
+import io.sluice.runtime.error.QueryException;
 import io.sluice.storage.source.ColumnConstraint;
 import io.sluice.storage.source.StatisticsContradiction;
 import java.util.Collection;
@@ -59,6 +60,11 @@ public interface Catalog {
   default CompletableFuture<?> refreshChangedTable(String tableName) {
     return refreshTables(List.of(tableName));
   }
+
+  /**
+   * Notes that a scan of {@code snapshot} has failed with an {@code error} of the segment store.
+   */
+  default void reportStoreError(IndexedSnapshot snapshot, QueryException error) {}
 
   /** Makes later refreshes give files versions that a worker with this data origin can verify. */
   default void addReaderOrigin(String origin) {}

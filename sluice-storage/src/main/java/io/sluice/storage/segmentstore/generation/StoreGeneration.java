@@ -14,7 +14,9 @@ import io.sluice.storage.segmentstore.object.SegmentStore;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The logs of one build of a store. A store that was deleted or damaged gets a new random id, so a
@@ -43,6 +45,10 @@ public final class StoreGeneration {
           new Codec<>(PartitionManifest::encode, PartitionManifest::decode),
           new Codec<>(PartitionDelta::encode, PartitionDelta::decode));
 
+  private static final int CORRUPTION_REPORT_COUNT = 3;
+
+  private final AtomicInteger corruptionCount = new AtomicInteger();
+  private volatile @Nullable String corruption;
   private final SegmentStore store;
   private final long id;
   private final LongSupplier randomIds;
@@ -66,6 +72,17 @@ public final class StoreGeneration {
 
   public long getId() {
     return id;
+  }
+
+  /** Records a reader's error for an object whose bytes have changed. */
+  public void reportCorruption(String message) {
+    corruptionCount.incrementAndGet();
+    corruption = message;
+  }
+
+  /** Returns the last such error, once there have been too many for a faulty transfer. */
+  public @Nullable String findCorruption() {
+    return corruptionCount.get() >= CORRUPTION_REPORT_COUNT ? corruption : null;
   }
 
   public SegmentStore getStore() {

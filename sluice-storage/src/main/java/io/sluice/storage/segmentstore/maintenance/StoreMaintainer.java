@@ -158,6 +158,10 @@ public final class StoreMaintainer {
 
   private StoreGeneration refreshGeneration() {
     StoreGeneration generation = root.findCurrent();
+    if (generation != null && generation.findCorruption() instanceof String corruption) {
+      damage = corruption;
+      damagedId = generation.getId();
+    }
     if (generation != null && damage != null && generation.getId() == damagedId) {
       LOGGER.warn("The segment store is damaged, and is built again: {}", damage);
       generation = root.replaceGeneration(descriptor, generation.getId());

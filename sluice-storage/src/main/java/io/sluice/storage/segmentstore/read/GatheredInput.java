@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Layout;
 import io.sluice.columnar.Value;
-import io.sluice.columnar.Values;
 import io.sluice.storage.segment.EncodedColumn;
 import io.sluice.storage.segment.FilterWorkspace;
 import io.sluice.storage.segment.RowMask;
@@ -20,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -192,15 +192,16 @@ final class GatheredInput implements RowInput {
   }
 
   private List<int[]> selectTenants(Map<Integer, Map<Value, int[]>> rowsByTenant) {
-    int bucket =
-        scope.shard() instanceof Shard shard
-            ? shard.getBucket()
-            : TenantBuckets.getBucket(Values.NULL);
-    Map<Value, int[]> bucketRows = rowsByTenant.getOrDefault(bucket, Map.of());
     if (scope.tenant() instanceof Value tenant) {
-      return bucketRows.get(tenant) instanceof int[] rows ? List.of(rows) : List.of();
+      int[] rows = rowsByTenant.getOrDefault(TenantBuckets.getBucket(tenant), Map.of()).get(tenant);
+      return rows == null ? List.of() : List.of(rows);
     }
-    return bucketRows.entrySet().stream()
+    Stream<Map<Value, int[]>> buckets =
+        scope.shard() instanceof Shard shard
+            ? Stream.ofNullable(rowsByTenant.get(shard.getBucket()))
+            : rowsByTenant.values().stream();
+    return buckets
+        .flatMap(bucket -> bucket.entrySet().stream())
         .filter(entry -> scope.containsTenant(entry.getKey()))
         .map(Map.Entry::getValue)
         .toList();

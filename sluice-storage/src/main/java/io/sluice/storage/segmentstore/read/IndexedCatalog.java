@@ -11,6 +11,7 @@ import io.sluice.storage.catalog.CatalogSnapshot;
 import io.sluice.storage.catalog.IndexCoverage;
 import io.sluice.storage.catalog.IndexLag;
 import io.sluice.storage.catalog.PhysicalDesign;
+import io.sluice.storage.catalog.IndexedSnapshot;
 import io.sluice.storage.catalog.Split;
 import io.sluice.storage.catalog.TableSnapshot;
 import io.sluice.storage.catalog.TableStatus;
@@ -19,9 +20,11 @@ import io.sluice.storage.segmentstore.generation.StoreRoot;
 import io.sluice.storage.segmentstore.log.Versioned;
 import io.sluice.storage.segmentstore.manifest.PartitionMap;
 import io.sluice.storage.source.ColumnConstraint;
+import io.sluice.storage.source.Manifest;
 import io.sluice.storage.source.StatisticsContradiction;
 import io.sluice.storage.store.CatalogReads;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -48,6 +51,9 @@ public final class IndexedCatalog implements Catalog, AutoCloseable {
   static final int POLLS_PER_IDLE_READ = 40;
 
   private static final int CONCURRENT_LOG_READS = 16;
+
+  /** A tenant's unindexed rows get a further worker for each so many. */
+  private static final int ROWS_PER_FILE_SPLIT = 1 << 20;
 
   private final Catalog source;
   private final StoreRoot root;
@@ -132,12 +138,64 @@ public final class IndexedCatalog implements Catalog, AutoCloseable {
                 && follower.isFor(root.findCurrent(), table, snapshot.getShardKeyIndex(tableName))
             ? follower.findCoverage(table, columns)
             : null;
-    return snapshot.selectSplits(tableName, columns, constraints, coverage);
+    return spreadFiles(snapshot.selectSplits(tableName, columns, constraints, coverage));
+  }
+
+  /**
+   * Divides the splits that read only files by manifest, instead of by bucket or key range. Each of
+   * those would decode the same row groups.
+   */
+  private static List<Split> spreadFiles(List<Split> splits) {
+    List<Split> spread = new ArrayList<>(splits.size());
+    List<Manifest> bucketManifests = List.of();
+    long bucketRowCount = 0;
+    for (Split split : splits) {
+      if (split.indexed() != null || split.bucket() == Split.ALL_BUCKETS) {
+        spread.add(split);
+      } else if (split.tenant() != null) {
+        Split whole =
+            new Split(
+                split.manifests(),
+                split.tenant(),
+                Split.ALL_BUCKETS,
+                split.estimatedRowCount(),
+                split.placementKey());
+        long partCount =
+            Math.clamp(
+                split.estimatedRowCount() / ROWS_PER_FILE_SPLIT, 1, split.manifests().size());
+        spread.addAll(
+            partCount == 1
+                ? List.of(whole)
+                : whole.divideByManifest(Integer.highestOneBit((int) partCount)));
+      } else {
+        bucketManifests = split.manifests();
+        bucketRowCount += split.estimatedRowCount();
+      }
+    }
+
+    for (Manifest manifest : bucketManifests) {
+      spread.add(
+          new Split(
+              List.of(manifest),
+              null,
+              Split.ALL_BUCKETS,
+              Math.ceilDiv(bucketRowCount, bucketManifests.size()),
+              manifest.key()));
+    }
+    return spread;
   }
 
   @Override
   public Map<Value, Integer> findRangeCounts() {
     return rangeCounts;
+  }
+
+  /** The garbage collector finds missing objects, but only readers find changed ones. */
+  @Override
+  public void reportStoreError(IndexedSnapshot snapshot, QueryException error) {
+    if (StoreErrors.isCorruption(error)) {
+      root.getGeneration(snapshot.getLog().generationId()).reportCorruption(error.getMessage());
+    }
   }
 
   @Override

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * usually the partition itself.
  *
  * @param partition null if the rows are only in files
- * @param shard that of the split, or its whole bucket. Null if the table has no tenants
+ * @param shard that of the split, or its whole bucket. Null for all buckets
  * @param tenant the only tenant, or null for all
  */
 record RowScope(@Nullable PartitionId partition, @Nullable Shard shard, @Nullable Value tenant) {

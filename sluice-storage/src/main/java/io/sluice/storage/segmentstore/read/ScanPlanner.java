@@ -14,6 +14,7 @@ import io.sluice.storage.source.FilePart;
 import io.sluice.storage.source.Int64Range;
 import io.sluice.storage.source.Manifest;
 import io.sluice.storage.source.TableDefinition;
+import io.sluice.storage.source.TenantBuckets;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -286,6 +287,8 @@ final class ScanPlanner {
       rows.tenants().add(tenant);
     } else if (split.bucket() != Split.ALL_BUCKETS) {
       rows.buckets().set(split.bucket());
+    } else {
+      rows.buckets().set(0, TenantBuckets.COUNT);
     }
   }
 }

@@ -3,11 +3,14 @@ package io.sluice.storage.segmentstore.read;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.storage.segmentstore.format.Section;
+import io.sluice.storage.segmentstore.object.SegmentStore;
 
 /** The errors after which a query can still read its rows from their files. */
 public final class StoreErrors {
   private static final String STORE_NAME = "segment store";
   private static final String OUTDATED_PREFIX = "the " + STORE_NAME + " has purged rows of ";
+
+  private static final String WRONG_CHECKSUM = "has a wrong checksum";
 
   private StoreErrors() {}
 
@@ -20,6 +23,12 @@ public final class StoreErrors {
   /** Returns whether a later version of the table's log avoids {@code error}. */
   public static boolean isOutdated(QueryException error) {
     return String.valueOf(error.getMessage()).contains(OUTDATED_PREFIX);
+  }
+
+  /** Returns whether {@code error} reports an object of the store whose bytes have changed. */
+  static boolean isCorruption(QueryException error) {
+    return SegmentStore.isDamage(error)
+        && String.valueOf(error.getMessage()).contains(WRONG_CHECKSUM);
   }
 
   static QueryException createOutdatedError(long version, long purgedVersion) {
