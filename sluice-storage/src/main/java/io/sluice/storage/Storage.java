@@ -95,6 +95,7 @@ public final class Storage implements AutoCloseable {
               pool.getCapacityBytes(),
               clock,
               timer,
+              ioExecutor,
               logExecutor);
     }
   }

@@ -3,7 +3,9 @@ package io.sluice.storage.scan;
 import io.sluice.columnar.Value;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.runtime.io.IoExecutor;
 import io.sluice.runtime.io.Timer;
+import io.sluice.storage.catalog.Split;
 import io.sluice.storage.segment.FileRowSource;
 import io.sluice.storage.segment.RowGroupStream;
 import io.sluice.storage.segment.SegmentKey;
@@ -25,6 +27,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
@@ -39,6 +42,10 @@ public final class FileStreams {
   private static final int REMOTE_ROW_GROUPS_PER_BATCH = 16;
 
   private static final int CONCURRENT_FOOTER_READS = 16;
+
+  // A scan is large if it selects more rows of files, or their row groups have more.
+  private static final long MAX_SMALL_ROW_COUNT = 1 << 19;
+  private static final long MAX_SMALL_ROW_GROUP_ROW_COUNT = 1 << 23;
 
   /** Failures that concern only some files or values. */
   private static final Set<SqlState> BAD_DATA_STATES =
@@ -68,16 +75,33 @@ public final class FileStreams {
   private final ReadScheduler scheduler;
   private final StreamGate gate;
   private final Runnable idleListener;
+  private final AtomicLong rowGroupRowCount = new AtomicLong();
 
   public FileStreams(
-      ScanRequest request, RunSink sink, FooterCache footers, long poolBytes, Timer timer) {
+      ScanRequest request,
+      RunSink sink,
+      StreamExecutor executor,
+      FooterCache footers,
+      long poolBytes,
+      Timer timer) {
     this.request = request;
     this.footers = footers;
     this.timer = timer;
+    long fileRowCount =
+        request.splits().stream()
+            .filter(split -> split.indexed() == null)
+            .mapToLong(Split::estimatedRowCount)
+            .sum();
+    IoExecutor steps =
+        executor.openScan(
+            request.splits().getFirst().getTable().isRemote(footers),
+            () ->
+                fileRowCount > MAX_SMALL_ROW_COUNT
+                    || rowGroupRowCount.get() > MAX_SMALL_ROW_GROUP_ROW_COUNT);
     this.scheduler =
         new ReadScheduler(
             sink,
-            request,
+            request.withExecutor(steps),
             poolBytes,
             footers.getStore().getStallMonitor(),
             new ReadProgress(request.queryProgress()));
@@ -134,6 +158,7 @@ public final class FileStreams {
     }
 
     BitSet rowGroups = findRowGroups(rows, data.getIndex());
+    rowGroupRowCount.addAndGet(data.getIndex().countRows(rowGroups));
     return rowGroups.isEmpty()
         ? List.of()
         : createTasks(rows, data, rowGroups, readDeletedRows(rows, parts));

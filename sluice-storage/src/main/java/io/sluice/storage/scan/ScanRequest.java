@@ -41,6 +41,11 @@ public record ScanRequest(
     return splits.getFirst().tenant() != null || estimateRowCount() <= MAX_SELECTIVE_ROW_COUNT;
   }
 
+  ScanRequest withExecutor(IoExecutor executor) {
+    return new ScanRequest(
+        splits, conditions, isDescending, memory, executor, taskGroup, queryProgress, priorNanos);
+  }
+
   /** Returns this request with the order of ascending times. */
   public ScanRequest selectAscendingOrder() {
     return new ScanRequest(

@@ -121,6 +121,21 @@ final class PartitionViews {
         });
   }
 
+  /** Returns the share of the indexed rows in level 0, in the logs that splits have named. */
+  double measureLevel0Share() {
+    long level0RowCount = 0;
+    long rowCount = 1;
+    for (long tableId : tableIds) {
+      TableManifest table = generation.getTableLog(tableId).getCached().state();
+      rowCount += table.rowIdLimit();
+      level0RowCount +=
+          table.level0().isEmpty()
+              ? 0
+              : table.rowIdLimit() - table.level0().getFirst().firstRowId();
+    }
+    return (double) level0RowCount / (double) rowCount;
+  }
+
   /** Returns a map that covers {@code version}, or adds its read to {@code reads}. */
   @Nullable PartitionMap findMap(LogVersion version, List<CompletableFuture<?>> reads) {
     return findState(generation.getMapLog(), version.mapVersion(), reads);

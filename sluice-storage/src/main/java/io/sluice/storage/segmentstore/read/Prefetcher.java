@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -39,7 +40,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Copies the sections of a worker's partitions from a remote store to its disk, ahead of their
  * queries. The columns that its queries have used come first, and within a stage the newest
- * sections. It only saves time, so it skips what fails or does not fit. One round runs at a time.
+ * sections. It only saves time, so it skips what is damaged or does not fit. One round runs at a
+ * time.
  */
 public final class Prefetcher implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Prefetcher.class);
@@ -60,6 +62,11 @@ public final class Prefetcher implements AutoCloseable {
   /** The rest of the disk is left to the misses of queries. */
   private static final double MAX_DISK_SHARE = 0.875;
 
+  /**
+   * With a larger share of the rows in level 0, the store is being built, and needs the network.
+   */
+  private static final double MAX_LEVEL0_SHARE = 0.125;
+
   /** In the order of the work. */
   private enum Stage {
     FIRST_HOT,
@@ -76,6 +83,10 @@ public final class Prefetcher implements AutoCloseable {
     final Extent extent;
 
     Set<Long> columnIds = Set.of();
+
+    /** Compaction soon replaces such a section, so only its hot columns are copied. */
+    boolean isLevel0;
+
     boolean isComplete;
     long fetchedBytes;
 
@@ -118,7 +129,7 @@ public final class Prefetcher implements AutoCloseable {
         } catch (RuntimeException failure) {
           if (!isFailing && !isClosed) {
             LOGGER.warn(
-                "Prefetching has failed: {}", QueryException.wrapFailure(failure).getMessage());
+                "Prefetching is tried again: {}", QueryException.wrapFailure(failure).getMessage());
           }
           isFailing = true;
         } finally {
@@ -154,6 +165,12 @@ public final class Prefetcher implements AutoCloseable {
     if (rows == null) {
       return false;
     }
+    if (reader.findGeneration() instanceof StoreGeneration generation
+        && reader.getViews(generation.getId()).measureLevel0Share() > MAX_LEVEL0_SHARE) {
+      status = new CacheStatus(false, false, PreloadState.STORED, rows.listAllUnits(), true, 0);
+      return false;
+    }
+
     List<Unit> units = listUnits(rows);
     Set<Long> hotIds = Set.copyOf(reader.getHotColumnIds());
     long freeBytes =
@@ -232,7 +249,9 @@ public final class Prefetcher implements AutoCloseable {
               new Unit(
                   unit,
                   isFirst,
-                  views == null || map == null ? List.of() : listItems(unit, views, map, reads)));
+                  views == null || map == null
+                      ? List.of()
+                      : listItems(unit, isFirst, views, map, reads)));
         }
       }
       if (reads.isEmpty()) {
@@ -240,13 +259,14 @@ public final class Prefetcher implements AutoCloseable {
         nextItems.clear();
         return units;
       }
-      CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new)).join();
+      awaitReads(CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new)));
       units.clear();
     }
   }
 
   private List<Item> listItems(
       OwnedRows.Units unit,
+      boolean isFirst,
       PartitionViews views,
       PartitionMap map,
       List<CompletableFuture<?>> reads) {
@@ -262,12 +282,18 @@ public final class Prefetcher implements AutoCloseable {
       for (StoredDictionary dictionary : manifest.dictionaries().values()) {
         dictionary.chunks().forEach(chunk -> items.add(findItem(chunk.extent(), null)));
       }
-      Stream.concat(
-              manifest.tables().values().stream()
-                  .flatMap(table -> table.segments().stream())
-                  .flatMap(segment -> segment.sections().stream()),
-              views.streamLevel0(partition, manifest))
+      manifest.tables().values().stream()
+          .flatMap(table -> table.segments().stream())
+          .flatMap(segment -> segment.sections().stream())
           .forEach(section -> items.add(findItem(section.directory(), section)));
+      if (isFirst) {
+        views
+            .streamLevel0(partition, manifest)
+            .forEach(section -> {
+              items.add(findItem(section.directory(), section));
+              items.getLast().isLevel0 = true;
+            });
+      }
     }
     return items;
   }
@@ -282,10 +308,14 @@ public final class Prefetcher implements AutoCloseable {
 
   /** An empty {@code columnIds} stands for all columns. */
   private static boolean lacksColumns(Item item, Set<Long> columnIds) {
-    return !item.isComplete && (columnIds.isEmpty() || !columnIds.equals(item.columnIds));
+    return !item.isComplete
+        && (columnIds.isEmpty() ? !item.isLevel0 : !columnIds.equals(item.columnIds));
   }
 
   private static long countBytes(Item item) {
+    if (item.isLevel0) {
+      return item.fetchedBytes;
+    }
     return item.section == null ? item.extent.length() : item.section.byteCount();
   }
 
@@ -296,33 +326,51 @@ public final class Prefetcher implements AutoCloseable {
         items.stream().gather(Gatherers.windowFixed(MAX_BATCH_SECTION_COUNT)).toList()) {
       List<List<PageKey>> keysByItem = listPages(batch, columnIds);
       List<PageKey> keys = new ArrayList<>();
-      long batchBytes = 0;
-      for (int index = 0; index < batch.size() && remainingBytes > 0 && !isClosed; index++) {
-        Item item = batch.get(index);
-        // An item that fails is not tried again. A query that needs it reports the error.
-        item.isComplete = columnIds.isEmpty() || item.section == null;
-        item.columnIds = columnIds;
-        for (PageKey key : keysByItem.get(index)) {
+      long keyBytes = 0;
+      int endIndex = 0;
+      for (; endIndex < batch.size() && remainingBytes > 0 && !isClosed; endIndex++) {
+        for (PageKey key : keysByItem.get(endIndex)) {
           keys.add(key);
-          item.fetchedBytes += key.length();
           remainingBytes -= key.length();
-          batchBytes += key.length();
-          if (batchBytes >= maxBatchBytes) {
+          keyBytes += key.length();
+          if (keyBytes >= maxBatchBytes) {
             fetchPages(keys);
-            batchBytes = 0;
+            keyBytes = 0;
           }
         }
       }
       fetchPages(keys);
+
+      for (int index = 0; index < endIndex; index++) {
+        Item item = batch.get(index);
+        item.isComplete = columnIds.isEmpty() || item.section == null;
+        item.columnIds = columnIds;
+        item.fetchedBytes += keysByItem.get(index).stream().mapToLong(PageKey::length).sum();
+      }
       if (remainingBytes <= 0 || isClosed) {
         return;
       }
     }
   }
 
+  /** A damaged page is skipped. A query that needs it reports the error. */
   private void fetchPages(List<PageKey> keys) {
-    reader.getPages().prefetchPages(List.copyOf(keys)).join();
+    try {
+      awaitReads(reader.getPages().prefetchPages(List.copyOf(keys)));
+    } catch (QueryException failure) {
+      if (!SegmentStore.isDamage(failure)) {
+        throw failure;
+      }
+    }
     keys.clear();
+  }
+
+  private static void awaitReads(CompletableFuture<?> reads) {
+    try {
+      var _ = reads.join();
+    } catch (CompletionException failure) {
+      throw QueryException.wrapFailure(Objects.requireNonNullElse(failure.getCause(), failure));
+    }
   }
 
   /** Reads the directories of {@code items}, and returns the pages that each lacks. */

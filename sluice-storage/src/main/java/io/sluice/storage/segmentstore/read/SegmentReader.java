@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.sluice.columnar.Column;
 import io.sluice.runtime.io.Clock;
+import io.sluice.runtime.io.IoExecutor;
 import io.sluice.runtime.io.Timer;
 import io.sluice.storage.catalog.IndexedSnapshot;
 import io.sluice.storage.catalog.Split;
@@ -14,6 +15,7 @@ import io.sluice.storage.scan.ReadHints;
 import io.sluice.storage.scan.RunSink;
 import io.sluice.storage.scan.RunSource;
 import io.sluice.storage.scan.ScanRequest;
+import io.sluice.storage.scan.StreamExecutor;
 import io.sluice.storage.scan.TableReader;
 import io.sluice.storage.segmentstore.generation.StoreGeneration;
 import io.sluice.storage.segmentstore.generation.StoreRoot;
@@ -54,6 +56,7 @@ public final class SegmentReader implements TableReader {
   private final FooterCache footers;
   private final long poolBytes;
   private final Timer timer;
+  private final StreamExecutor streamExecutor;
   private final DeleteCache deletes;
   private final TailCache tail;
   private final LoadingCache<Long, PartitionViews> viewsByGeneration;
@@ -76,7 +79,9 @@ public final class SegmentReader implements TableReader {
       long poolBytes,
       Clock clock,
       Timer timer,
+      IoExecutor ioExecutor,
       Executor logExecutor) {
+    this.streamExecutor = new StreamExecutor(ioExecutor);
     this.root = root;
     this.pages = pages;
     this.prefetcher = new Prefetcher(this, root, diskBytes);
@@ -173,7 +178,7 @@ public final class SegmentReader implements TableReader {
   }
 
   FileStreams openStreams(ScanRequest request, RunSink sink) {
-    return new FileStreams(request, sink, footers, poolBytes, timer);
+    return new FileStreams(request, sink, streamExecutor, footers, poolBytes, timer);
   }
 
   PageCache getPages() {

@@ -23,6 +23,7 @@ import io.sluice.storage.catalog.Split;
 import io.sluice.storage.segmentstore.format.PartitionId;
 import io.sluice.storage.segmentstore.generation.StoreDescriptor;
 import io.sluice.storage.segmentstore.generation.StoreRoot;
+import io.sluice.storage.segmentstore.maintenance.IndexWorkers.Worker;
 import io.sluice.storage.segmentstore.object.LockstepActors;
 import io.sluice.storage.segmentstore.object.MemorySegmentStore;
 import io.sluice.storage.segmentstore.object.MemorySegmentStore.Operation;
@@ -306,7 +307,15 @@ class StoreMaintainerTest {
         new TieredPageCache(store, new MemoryPool(POOL_BYTES), IoExecutor.DIRECT);
     reader.setTableReader(
         new SegmentReader(
-            root, pages, 0, footers, POOL_BYTES, clock, (_, _) -> () -> {}, Runnable::run));
+            root,
+            pages,
+            0,
+            footers,
+            POOL_BYTES,
+            clock,
+            (_, _) -> () -> {},
+            IoExecutor.DIRECT,
+            Runnable::run));
   }
 
   private void assertCaughtUp() {
