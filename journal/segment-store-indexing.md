@@ -39,6 +39,7 @@ With the 128 MB of a small worker's task:
 | Files | Index | Compact | The whole process, with its compiler and collector | DuckDB's read |
 |---|---|---|---|---|
 | Sorted, 2.2 GB. Every file is there twice, so each compaction sorts. Three runs. | 13.5 to 14.3 | 13.1 to 14.2 | 33.9 to 35.1 | 11.7 |
+| The dashboard workload, sorted by 3,000 tenants in each file, 1.6 GB. One run. | 21.9 | 10.7 | 44.1 | 13.3 |
 | In arrival order, 0.64 GB. One run. | 19.6 | 15.9 | 55.4, of which about 15 is the compiler's fixed 10 s | 7.9 |
 
 The files were read 0.95 to 0.98 times. Level 0 has 22 bytes a row for sorted files and 53 in arrival order; segments and dictionaries have 20 and 33.
@@ -54,3 +55,5 @@ A piece's row groups are now fetched together, in requests of 4 MB, while the pr
 
 A worker with 107 MB for a task writes segments of about a million rows, which the policy counted as small. Each compaction would have rewritten all earlier ones, without enlarging them.
 The compactor now keeps a segment that has 40% of what its memory allows.
+
+Its memory estimate first used only the stored bytes. A merge of compressed strings would then have needed several times its limit, so each section also records its largest decoded column.

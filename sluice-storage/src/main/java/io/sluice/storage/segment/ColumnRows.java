@@ -51,12 +51,13 @@ public final class ColumnRows {
     this.budget = budget;
   }
 
-  /** Returns a bound on the bytes of strings that {@link #appendColumn} adds for {@code column}. */
+  /** Estimates the bytes of strings that {@link #appendColumn} adds for {@code column}. */
   public static long estimateStringBytes(EncodedColumn column, int rowCount) {
     long rowBytes = (long) rowCount * column.getMeanValueBytes();
-    return column instanceof DictionaryColumn encoded
-        ? Math.min(rowBytes, ColumnStager.measureStrings(encoded.getEntries()))
-        : rowBytes;
+    if (column instanceof DictionaryColumn encoded) {
+      return Math.min(rowBytes, ColumnStager.measureStrings(encoded.getEntries()));
+    }
+    return column instanceof StringColumn ? rowBytes : 0;
   }
 
   /** Returns the number of appended rows. */

@@ -24,6 +24,10 @@ public final class ScopedBudget implements MemoryBudget, AutoCloseable {
     reservedBytes -= bytes;
   }
 
+  public synchronized long getReservedBytes() {
+    return reservedBytes;
+  }
+
   /** Grows the reservation to at least {@code bytes}. */
   public synchronized void reserveAtLeast(long bytes) {
     if (bytes > reservedBytes) {

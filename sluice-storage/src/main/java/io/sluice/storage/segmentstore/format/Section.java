@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *     each row's distance from the lower one
  * @param directory the section's first bytes, which hold its {@link SectionDirectory}
  * @param byteCount the length of the whole section
+ * @param maxStringBytes the decoded size of its largest column of strings
  */
 public record Section(
     PartitionId partition,
@@ -27,7 +28,8 @@ public record Section(
     Int64Range times,
     Int64Range rowIds,
     Extent directory,
-    int byteCount) {
+    int byteCount,
+    long maxStringBytes) {
   /** Returns whether any of the rows can belong to {@code target}. */
   public boolean overlapsPartition(PartitionId target) {
     return partition.overlapsPartition(target)
@@ -48,7 +50,8 @@ public record Section(
   /** Returns this section with {@code offset} added to each row id. */
   public Section shiftRowIds(long offset) {
     Int64Range shifted = new Int64Range(rowIds.low() + offset, rowIds.high() + offset);
-    return new Section(partition, tenant, rowCount, times, shifted, directory, byteCount);
+    return new Section(
+        partition, tenant, rowCount, times, shifted, directory, byteCount, maxStringBytes);
   }
 
   public void encode(ByteBuf output) {
@@ -59,7 +62,7 @@ public record Section(
     }
     output.writeInt(rowCount).writeLong(times.low()).writeLong(times.high());
     directory.encode(output.writeLong(rowIds.low()).writeLong(rowIds.high()));
-    output.writeInt(byteCount);
+    output.writeInt(byteCount).writeLong(maxStringBytes);
   }
 
   public static Section decode(ByteBuf input) {
@@ -70,6 +73,7 @@ public record Section(
         new Int64Range(input.readLong(), input.readLong()),
         new Int64Range(input.readLong(), input.readLong()),
         Extent.decode(input),
-        input.readInt());
+        input.readInt(),
+        input.readLong());
   }
 }

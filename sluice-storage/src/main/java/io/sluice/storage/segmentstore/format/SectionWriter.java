@@ -3,6 +3,7 @@ package io.sluice.storage.segmentstore.format;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.sluice.storage.segment.ColumnRows;
 import io.sluice.storage.segment.EncodedColumn;
 import io.sluice.storage.segment.Interval;
 import io.sluice.storage.segment.SegmentCodec;
@@ -26,6 +27,7 @@ public final class SectionWriter {
   private final List<ColumnEntry> entries = new ArrayList<>();
   private final List<ByteBuffer> heads = new ArrayList<>();
   private final List<ByteBuffer> bodies = new ArrayList<>();
+  private long maxStringBytes;
 
   /** Creates a writer that reserves the columns in {@code budget}. */
   public SectionWriter(int rowCount, MemoryBudget budget) {
@@ -60,8 +62,14 @@ public final class SectionWriter {
             pageRowCount,
             Extent.describeBytes(0, 0, head),
             pages));
+    maxStringBytes = Math.max(maxStringBytes, ColumnRows.estimateStringBytes(column, rowCount));
     heads.add(head);
     bodies.add(body);
+  }
+
+  /** See {@link Section#maxStringBytes}. */
+  public long getMaxStringBytes() {
+    return maxStringBytes;
   }
 
   /** Appends the section to {@code object}, and returns the extent of its directory. */

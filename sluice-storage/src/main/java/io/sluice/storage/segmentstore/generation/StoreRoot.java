@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.netty.buffer.ByteBuf;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.storage.segmentstore.format.SectionDirectory;
 import io.sluice.storage.segmentstore.generation.BufferManifestType.Codec;
 import io.sluice.storage.segmentstore.log.ManifestLog;
 import io.sluice.storage.segmentstore.log.ManifestType;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StoreRoot {
   /** The format of manifests and data objects. A store of an earlier one is built again. */
-  public static final int FORMAT_VERSION = 1;
+  public static final int FORMAT_VERSION = SectionDirectory.FORMAT_VERSION;
 
   /** The objects that {@link #openGeneration} writes to test the store, and then deletes. */
   public static final String PROBE_PREFIX = "probes/";

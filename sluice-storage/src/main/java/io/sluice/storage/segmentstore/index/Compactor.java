@@ -41,8 +41,11 @@ public final class Compactor {
   /** A dictionary is also full at this fraction of a task's memory. */
   private static final int DICTIONARY_MEMORY_DIVISOR = 4;
 
-  /** A row's stored bytes are held as input and as output, and one of its columns is decoded. */
-  private static final double COPIES_PER_STORED_BYTE = 2.5;
+  /** As input and as output. */
+  private static final int COPIES_PER_STORED_BYTE = 2;
+
+  /** While it is decoded, and while it is encoded in an array that grows. */
+  private static final int COPIES_PER_STRING_BYTE = 2;
 
   /** A segment above this share of what the memory allows would not grow much by a merge. */
   private static final double MAX_MERGED_SHARE = 0.4;
@@ -178,7 +181,8 @@ public final class Compactor {
     for (Section section : sections) {
       memoryBytes +=
           (double) ObjectBuilder.SCRATCH_BYTES_PER_ROW * section.rowCount()
-              + COPIES_PER_STORED_BYTE * section.byteCount();
+              + (double) COPIES_PER_STORED_BYTE * section.byteCount()
+              + (double) (COPIES_PER_STRING_BYTE * section.maxStringBytes());
     }
     return Math.max(
         CompactionPolicy.measureSections(sections), memoryBytes / (double) maxMemoryBytes);

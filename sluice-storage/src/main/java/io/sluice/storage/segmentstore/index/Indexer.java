@@ -90,7 +90,8 @@ public final class Indexer {
    * Writes the stored rows of {@code parts}, of which there are under 2^31. Blocks. It throws for a
    * failure of the store or the budget, and reports those of files in the result.
    *
-   * @param maxMemoryBytes what it aims to reserve at most. A single long value may need more
+   * @param maxMemoryBytes what it aims to reserve at most. A single long value may need more, and
+   *     the readers of a row group that spans several pieces as much again
    */
   public Result indexParts(
       IndexedTable table,
@@ -98,7 +99,7 @@ public final class Indexer {
       List<FilePart> parts,
       long maxMemoryBytes,
       MemoryBudget budget) {
-    try (PartReader reader = new PartReader(table, parts, footers, budget)) {
+    try (PartReader reader = new PartReader(table, parts, footers, maxMemoryBytes, budget)) {
       List<Section> sections =
           new Task(reader, table, map, parts.getFirst().id(), maxMemoryBytes, budget).writePieces();
       return new Result(

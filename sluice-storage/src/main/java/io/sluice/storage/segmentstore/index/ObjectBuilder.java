@@ -113,7 +113,8 @@ final class ObjectBuilder implements AutoCloseable {
               times == null ? Int64Range.ALL : timeRanges.get(index),
               rowIdRanges.get(index),
               directory,
-              Math.toIntExact(object.getByteCount() - directory.offset())));
+              Math.toIntExact(object.getByteCount() - directory.offset()),
+              writers.get(index).getMaxStringBytes()));
     }
     return sections;
   }

@@ -50,6 +50,8 @@ final class PartReader implements AutoCloseable {
   private final RowGroupIndex index;
   private final ScopedBudget budget;
 
+  private final ScopedBudget cursorBudget;
+  private final long maxCursorBytes;
   private final FetchedRanges fetched;
 
   /** The row groups that {@link #fetched} has. */
@@ -88,8 +90,20 @@ final class PartReader implements AutoCloseable {
     }
   }
 
-  PartReader(IndexedTable table, List<FilePart> parts, FooterCache footers, MemoryBudget budget) {
+  /**
+   * Opens {@code parts}. Blocks.
+   *
+   * @param maxCursorBytes bounds the buffers that are kept between pieces. Further columns of a
+   *     wide table start their row group again
+   */
+  PartReader(
+      IndexedTable table,
+      List<FilePart> parts,
+      FooterCache footers,
+      long maxCursorBytes,
+      MemoryBudget budget) {
     this.parts = parts;
+    this.maxCursorBytes = maxCursorBytes;
     this.columns =
         IntStream.range(0, table.definition().getLayout().columns().size())
             .mapToObj(table::describeColumn)
@@ -102,6 +116,7 @@ final class PartReader implements AutoCloseable {
     }
     this.index = data.getIndex();
     this.budget = new ScopedBudget(budget);
+    this.cursorBudget = new ScopedBudget(this.budget);
     this.fetched = new FetchedRanges(footers.getStore(), this.budget);
     this.firstRows = new int[parts.size() + 1];
     for (int part = 0; part < parts.size(); part++) {
@@ -216,6 +231,8 @@ final class PartReader implements AutoCloseable {
   }
 
   private void readRows(int columnIndex, int start, int end, long maxStringBytes, ColumnRows rows) {
+    boolean mayStayOpen =
+        cursors.containsKey(columnIndex) || cursorBudget.getReservedBytes() < maxCursorBytes;
     Cursor cursor = cursors.computeIfAbsent(columnIndex, Cursor::new);
     cursor.announceRows(start, end);
     for (int row = start; row < end; row = start + rows.getRowCount()) {
@@ -243,7 +260,7 @@ final class PartReader implements AutoCloseable {
         throw new OversizedPieceException(rows.getRowCount());
       }
     }
-    if (cursor.nextRow == cursor.endRow) {
+    if (cursor.nextRow == cursor.endRow || !mayStayOpen) {
       cursors.remove(columnIndex);
       cursor.close();
     }
@@ -297,7 +314,7 @@ final class PartReader implements AutoCloseable {
   /** Reads one column, with a file and a window of requests of its own. */
   private final class Cursor implements AutoCloseable {
     private final int columnIndex;
-    private final ScopedBudget buffers = new ScopedBudget(budget);
+    private final ScopedBudget buffers = new ScopedBudget(cursorBudget);
     private final SourceReader reader = data.createReader(buffers, fetched);
     private @Nullable ColumnCursor rowGroupCursor;
 
@@ -312,7 +329,10 @@ final class PartReader implements AutoCloseable {
 
     void announceRows(int start, int end) {
       BitSet rowGroups = new BitSet();
-      rowGroups.set(index.findRowGroup(start), index.findRowGroup(end - 1) + 1);
+      // A cursor that stays open for the next piece must not keep a window of requests.
+      int endGroup =
+          end == index.getRowCount() ? index.getRowGroupCount() : index.findRowGroup(end);
+      rowGroups.set(index.findRowGroup(start), endGroup);
       if (isInRowGroup(start)) {
         rowGroups.clear(index.findRowGroup(start));
       }

@@ -123,6 +123,29 @@ class CompactorTest extends IndexFixture {
   }
 
   @Test
+  void mergesCompressedStringsWithinItsMemory() throws Exception {
+    for (int file = 0; file < 12; file++) {
+      files.writeFile(
+          "t/" + file + ".parquet",
+          "SELECT 1 AS tenant_id, repeat('compress', 60) || i AS text FROM range(%d, %d) t(i)"
+              .formatted(2000 * file, 2000 * (file + 1)));
+    }
+    CatalogSnapshot catalog = openCatalog().getSnapshot();
+    IndexedTable table = describeTable(catalog, "t");
+
+    for (FilePart part : listParts(catalog, "t")) {
+      maxMemoryBytes = 64 << 20;
+      indexParts(table, List.of(part));
+      maxMemoryBytes = 8 << 20;
+      budget.peakBytes = 0;
+      compactPartition(table, partition);
+      assertThat(budget.peakBytes).isLessThan(maxMemoryBytes);
+    }
+
+    assertStoredRows(table, "t/*");
+  }
+
+  @Test
   void purgesRemovedPartsFromSegmentsAndLevel0() throws Exception {
     for (int file = 0; file < 4; file++) {
       files.writeFile(

@@ -15,6 +15,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -152,6 +154,43 @@ class IndexerTest extends IndexFixture {
     assertThat(store.objects).hasSizeGreaterThan(3);
     assertThat(remoteFiles.requestCount()).hasValueLessThanOrEqualTo(maxRequestCount);
     assertThat(remoteFiles.byteCount()).hasValueLessThan(Files.size(file) * 21 / 20);
+    assertStoredRows(table, "t/*");
+  }
+
+  @Test
+  void staysWithinItsMemoryIfAWideRowGroupSpansPieces() throws Exception {
+    String columns =
+        IntStream.range(0, 200)
+            .mapToObj(index -> "i * %d AS c%d".formatted(index + 1, index))
+            .collect(Collectors.joining(", "));
+    files.writeFile("t/a.parquet", "SELECT " + columns + " FROM range(20000) t(i)");
+    CatalogSnapshot catalog = openCatalog().getSnapshot();
+    IndexedTable table = describeTable(catalog, "t");
+    maxMemoryBytes = 4 << 20;
+
+    indexParts(table, listParts(catalog, "t"));
+
+    assertThat(budget.peakBytes).isLessThan(2 * maxMemoryBytes);
+    assertThat(readRows(table))
+        .hasSize(20_000)
+        .allSatisfy((rowId, row) -> assertThat(row.getLast().toLong()).isEqualTo(200 * rowId));
+  }
+
+  @Test
+  void sortsInfiniteAndNullTimes() throws Exception {
+    files.writeFile(
+        "t/a.parquet",
+        """
+        SELECT 'tenant-' || i % 2 AS tenant_id, i,
+          [NULL, 'infinity', '-infinity', '2026-01-01', '1900-01-01'][1 + i % 5]::TIMESTAMP AS at
+        FROM range(9000) t(i)
+        """);
+    CatalogSnapshot catalog = openCatalog().getSnapshot();
+    IndexedTable table = describeTable(catalog, "t");
+
+    indexParts(table, listParts(catalog, "t"));
+    assertStoredRows(table, "t/*");
+    compactTable(table);
     assertStoredRows(table, "t/*");
   }
 
