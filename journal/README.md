@@ -82,6 +82,8 @@ Each file records one decision: its problem, the options with their figures, and
 - [Operator model: a tree with a cursor, and three layouts](operator-model.md)
 - [Optimizer: plans for shapes, from footer statistics](optimizer.md)
 - [Overload](overload.md)
+- [The page cache of the segment store](page-cache.md)
+- [Commits, scheduling and garbage in the segment store](segment-store-maintenance.md)
 - [Paged reads from the disk tier](paged-reads.md)
 - [Parallelism that follows idle threads](elastic-parallelism.md)
 - [Plan cache: shapes, parameters and pinned literals](plan-cache.md)

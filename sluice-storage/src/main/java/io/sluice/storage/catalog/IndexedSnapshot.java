@@ -18,11 +18,17 @@ public final class IndexedSnapshot {
   /**
    * A version of a table's log.
    *
+   * @param commitId tells the version from one of another history
    * @param mapVersion a version of the partition map that has all partitions of the log's sections
    * @param rowIdLimit the row ids of the version are below it
    */
   public record LogVersion(
-      long generationId, long tableId, long version, long mapVersion, long rowIdLimit) {}
+      long generationId,
+      long tableId,
+      long version,
+      long commitId,
+      long mapVersion,
+      long rowIdLimit) {}
 
   /** An indexed part to which delete files apply. */
   public record DeletedPart(long firstRowId, FilePart part) {
@@ -61,7 +67,8 @@ public final class IndexedSnapshot {
     ByteBuf output = Unpooled.buffer();
     table.encode(output);
     output.writeInt(keyColumnIndex).writeLong(log.generationId()).writeLong(log.tableId());
-    output.writeLong(log.version()).writeLong(log.mapVersion()).writeLong(log.rowIdLimit());
+    output.writeLong(log.version()).writeLong(log.commitId());
+    output.writeLong(log.mapVersion()).writeLong(log.rowIdLimit());
     WirePrimitives.writeList(
         output, maskedRowIds, range -> output.writeLong(range.low()).writeLong(range.high()));
     WirePrimitives.writeList(
@@ -75,6 +82,7 @@ public final class IndexedSnapshot {
         TableDefinition.decode(input),
         input.readInt(),
         new LogVersion(
+            input.readLong(),
             input.readLong(),
             input.readLong(),
             input.readLong(),

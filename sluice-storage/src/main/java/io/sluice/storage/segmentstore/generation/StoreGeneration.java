@@ -10,6 +10,8 @@ import io.sluice.storage.segmentstore.manifest.PartitionManifest;
 import io.sluice.storage.segmentstore.manifest.PartitionMap;
 import io.sluice.storage.segmentstore.manifest.TableDelta;
 import io.sluice.storage.segmentstore.manifest.TableManifest;
+import io.sluice.storage.segmentstore.manifest.TableSegments;
+import io.sluice.storage.segmentstore.object.ObjectKey;
 import io.sluice.storage.segmentstore.object.SegmentStore;
 import java.util.HexFormat;
 import java.util.Map;
@@ -113,7 +115,11 @@ public final class StoreGeneration {
   }
 
   public ManifestLog<PartitionManifest, PartitionDelta> getPartitionLog(PartitionId partition) {
-    return partitionLogs.computeIfAbsent(partition.computeHash(), this::openPartitionLog);
+    return partitionLogs.computeIfAbsent(
+        partition.computeHash(),
+        hash ->
+            new ManifestLog<>(
+                store, getPartitionPrefix(hash), PARTITION_TYPE, randomIds, this::readTableLogs));
   }
 
   /** Returns an instance whose cached state this generation does not retain. */
@@ -124,6 +130,30 @@ public final class StoreGeneration {
   /** Returns the prefix of the keys of all logs of this generation. */
   public String getPrefix() {
     return LOG_PREFIX + HexFormat.of().toHexDigits(id) + "/";
+  }
+
+  /**
+   * Row ids have a meaning only in one history of their table's log. A node therefore knows that
+   * history as far as any of its partitions does, and notices when another node names a different
+   * one.
+   */
+  private void readTableLogs(PartitionManifest manifest) {
+    manifest
+        .tables()
+        .forEach((tableId, segments) -> {
+          ManifestLog<TableManifest, TableDelta> log = getTableLog(tableId);
+          if (!coversSegments(log.getCached().state(), segments)
+              && !coversSegments(log.readLatest().state(), segments)) {
+            throw store.createDamageError(
+                new ObjectKey(getPrefix() + "tables/" + HexFormat.of().toHexDigits(tableId)),
+                ManifestLog.OTHER_HISTORY);
+          }
+        });
+  }
+
+  private static boolean coversSegments(TableManifest table, TableSegments segments) {
+    return segments.consumedRowId() <= table.rowIdLimit()
+        && segments.purgedVersion() <= table.version();
   }
 
   private String getTablePrefix(long tableId) {

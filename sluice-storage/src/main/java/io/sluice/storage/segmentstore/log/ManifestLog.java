@@ -10,7 +10,9 @@ import io.sluice.storage.segmentstore.object.ObjectKey;
 import io.sluice.storage.segmentstore.object.SegmentStore;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -25,19 +27,30 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: every returned version belongs to one history. A paused writer can recreate a delta
  * that {@link #deleteHistory} has deleted. So that method first persists a <em>boundary</em>, and a
  * delta that was read or written counts only if the boundary is below it afterwards.
+ *
+ * <p>A store that is restored from a copy gets the same version numbers again, for other commits.
+ * So nodes name a version to each other together with its commit id.
  */
 public final class ManifestLog<T, D> {
   /** Apart from its bytes, reading a delta takes as long as reading this many of a checkpoint. */
   private static final long REQUEST_BYTES = 1 << 20;
 
   private static final long MIN_REPLAY_BYTES = 8 * REQUEST_BYTES;
+  private static final int ANCESTOR_COUNT = 32;
+
+  /** Ends the message of the error for a store whose log has been rolled back. */
+  public static final String OTHER_HISTORY = "belongs to another history";
 
   private final SegmentStore store;
   private final LogDirectory directory;
   private final ManifestType<T, D> type;
   private final LongSupplier commitIds;
+  private final Consumer<? super T> stateChecker;
   private final Versioned<T> emptyVersion;
   private final AtomicReference<Versioned<T>> cachedVersion;
+
+  /** By version modulo its length, the ids of commits that the cached version includes. */
+  private final AtomicLongArray ancestorIds = new AtomicLongArray(ANCESTOR_COUNT);
 
   /**
    * @param prefix the keys' common prefix, with a final slash
@@ -45,6 +58,17 @@ public final class ManifestLog<T, D> {
    */
   public ManifestLog(
       SegmentStore store, String prefix, ManifestType<T, D> type, LongSupplier commitIds) {
+    this(store, prefix, type, commitIds, _ -> {});
+  }
+
+  /** The same, for states that are cached only if {@code stateChecker} returns. It may block. */
+  public ManifestLog(
+      SegmentStore store,
+      String prefix,
+      ManifestType<T, D> type,
+      LongSupplier commitIds,
+      Consumer<? super T> stateChecker) {
+    this.stateChecker = stateChecker;
     this.store = store;
     this.directory = new LogDirectory(store, prefix);
     this.type = type;
@@ -76,6 +100,28 @@ public final class ManifestLog<T, D> {
     return result;
   }
 
+  /** Returns the cached version if it is known to include the given commit, or else null. */
+  public @Nullable Versioned<T> findDescendant(long version, long commitId) {
+    boolean isKnown = ancestorIds.get((int) (version % ANCESTOR_COUNT)) == commitId;
+    Versioned<T> cached = getCached();
+    return isKnown && cached.version() >= version ? cached : null;
+  }
+
+  /** Like {@link #readAtLeast}, but fails unless the result includes the given commit. */
+  public Versioned<T> readDescendant(long version, long commitId) {
+    Versioned<T> result = readAtLeast(version);
+    if (version > 0 && findDescendant(version, commitId) == null) {
+      if (!isInStore(version, commitId)) {
+        throw createExpiryError(version);
+      }
+      while (!isInStore(result.version(), result.commitId())) {
+        result = readAtLeast(result.version() + 1);
+      }
+      ancestorIds.set((int) (version % ANCESTOR_COUNT), commitId);
+    }
+    return result;
+  }
+
   /**
    * Returns exactly {@code version}. One that is older than the cached one is replayed from a
    * checkpoint.
@@ -89,10 +135,7 @@ public final class ManifestLog<T, D> {
       result = replayLog(emptyVersion, version);
     }
     if (result.version() != version) {
-      throw new QueryException(
-          SqlState.SNAPSHOT_TOO_OLD,
-          "version=%d of \"%s\" in segment store \"%s\" has been deleted"
-              .formatted(version, directory.prefix(), store.getLocation()));
+      throw createExpiryError(version);
     }
     return result;
   }
@@ -178,6 +221,28 @@ public final class ManifestLog<T, D> {
         + deleteEntries(directory.listEntries(Kind.BOUNDARY), boundary);
   }
 
+  /**
+   * Returns false if the commit's history has been deleted, and throws if the store has another.
+   */
+  private boolean isInStore(long version, long commitId) {
+    for (Kind kind : List.of(Kind.DELTA, Kind.CHECKPOINT)) {
+      if (readRecord(kind, version) instanceof LogRecord record && record.commitId() == commitId) {
+        return true;
+      }
+    }
+    if (directory.readBoundary() <= version) {
+      throw store.createDamageError(directory.createKey(Kind.DELTA, version), OTHER_HISTORY);
+    }
+    return false;
+  }
+
+  private QueryException createExpiryError(long version) {
+    return new QueryException(
+        SqlState.SNAPSHOT_TOO_OLD,
+        "version=%d of \"%s\" in segment store \"%s\" has been deleted"
+            .formatted(version, directory.prefix(), store.getLocation()));
+  }
+
   private int deleteEntries(List<Entry> entries, long endVersion) {
     List<Entry> expired = entries.stream().filter(entry -> entry.version() < endVersion).toList();
     expired.forEach(entry -> store.deleteObject(entry.object().key()));
@@ -185,7 +250,12 @@ public final class ManifestLog<T, D> {
   }
 
   private Versioned<T> readUpTo(long maxVersion) {
-    return cacheVersion(replayLog(getCached(), maxVersion));
+    Versioned<T> known = getCached();
+    Versioned<T> result = replayLog(known, maxVersion);
+    if (result != known) {
+      stateChecker.accept(result.state());
+    }
+    return cacheVersion(result);
   }
 
   /** Returns the last version up to {@code maxVersion}, or the boundary's if that is above it. */
@@ -208,7 +278,7 @@ public final class ManifestLog<T, D> {
       if (boundary <= base.version()) {
         if (record != null) {
           throw store.createDamageError(
-              directory.createKey(Kind.DELTA, record.version()), "belongs to another history");
+              directory.createKey(Kind.DELTA, record.version()), OTHER_HISTORY);
         }
         return current;
       }
@@ -254,7 +324,10 @@ public final class ManifestLog<T, D> {
   }
 
   private Versioned<T> cacheVersion(Versioned<T> version) {
-    return cachedVersion.accumulateAndGet(
-        version, (cached, offered) -> offered.version() > cached.version() ? offered : cached);
+    Versioned<T> result =
+        cachedVersion.accumulateAndGet(
+            version, (cached, offered) -> offered.version() > cached.version() ? offered : cached);
+    ancestorIds.set((int) (result.version() % ANCESTOR_COUNT), result.commitId());
+    return result;
   }
 }

@@ -104,12 +104,13 @@ final class CompactionQueue {
     return due.stream().map(Map.Entry::getKey).toList();
   }
 
-  IndexTask.CompactPartition createTask(long generationId, long tableId, PartitionId partition) {
+  IndexTask.CompactPartition createTask(
+      long generationId, long tableId, long commitId, PartitionId partition) {
     Backlog backlog = getBacklog(partition);
     boolean isSmall =
         backlog.byteCount <= MAX_SMALL_TASK_BYTES && backlog.purgedVersion >= purgeVersion;
     return new IndexTask.CompactPartition(
-        generationId, partition, tableId, manifest.version(), purgeVersion, isSmall);
+        generationId, partition, tableId, manifest.version(), commitId, purgeVersion, isSmall);
   }
 
   void recordSuccess(IndexTask.CompactPartition task, long consumedRowId) {

@@ -245,7 +245,9 @@ public final class IndexScheduler {
       table.updateQueues(clock.getNanos());
       for (PartitionId partition : table.compactions.listDuePartitions(clock.getNanos())) {
         Worker owner = workers.findOwner(partition);
-        IndexTask task = table.compactions.createTask(generation.getId(), table.tableId, partition);
+        IndexTask task =
+            table.compactions.createTask(
+                generation.getId(), table.tableId, table.getCommitId(), partition);
         if (countFreeSlots(new SlotGroup(owner, task.isSmall())) > 0
             && compactingPartitions.add(partition)) {
           startTask(owner, table, task);

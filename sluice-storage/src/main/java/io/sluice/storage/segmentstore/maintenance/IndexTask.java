@@ -29,6 +29,7 @@ public sealed interface IndexTask {
       PartitionId partition,
       long tableId,
       long tableVersion,
+      long tableCommitId,
       long purgeVersion,
       boolean isSmall)
       implements IndexTask {}
@@ -42,7 +43,8 @@ public sealed interface IndexTask {
       }
       case CompactPartition task -> {
         task.partition.encode(output.writeBoolean(false));
-        output.writeLong(task.tableId).writeLong(task.tableVersion).writeLong(task.purgeVersion);
+        output.writeLong(task.tableId).writeLong(task.tableVersion).writeLong(task.tableCommitId);
+        output.writeLong(task.purgeVersion);
         output.writeBoolean(task.isSmall);
       }
     }
@@ -59,6 +61,7 @@ public sealed interface IndexTask {
         : new CompactPartition(
             generationId,
             PartitionId.decode(input),
+            input.readLong(),
             input.readLong(),
             input.readLong(),
             input.readLong(),

@@ -75,6 +75,10 @@ final class TableIndexing {
     return base == null ? TableManifest.EMPTY : base.state();
   }
 
+  long getCommitId() {
+    return base == null ? 0 : base.commitId();
+  }
+
   /** Sets the table's present files. Both arguments are null if it has none. */
   void followTable(@Nullable TableSnapshot latest, @Nullable IndexedTable described, long nanos) {
     Set<ColumnIdentity> latestColumns =

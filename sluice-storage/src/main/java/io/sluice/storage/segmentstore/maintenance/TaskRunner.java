@@ -114,7 +114,10 @@ public final class TaskRunner {
     ManifestLog<PartitionManifest, PartitionDelta> log =
         generation.getPartitionLog(task.partition());
     TableManifest table =
-        generation.getTableLog(task.tableId()).readAtLeast(task.tableVersion()).state();
+        generation
+            .getTableLog(task.tableId())
+            .readDescendant(task.tableVersion(), task.tableCommitId())
+            .state();
     Versioned<PartitionManifest> base = log.readLatest();
     while (true) {
       TableSegments segments = base.state().getTable(task.tableId());

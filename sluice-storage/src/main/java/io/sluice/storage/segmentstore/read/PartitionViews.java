@@ -144,7 +144,18 @@ final class PartitionViews {
   /** Returns {@code version} of a table's log or a later one, or adds its read to {@code reads}. */
   @Nullable TableManifest findTable(LogVersion version, List<CompletableFuture<?>> reads) {
     tableIds.add(version.tableId());
-    return findState(generation.getTableLog(version.tableId()), version.version(), reads);
+    ManifestLog<TableManifest, ?> log = generation.getTableLog(version.tableId());
+    if (log.findDescendant(version.version(), version.commitId())
+        instanceof Versioned<TableManifest> cached) {
+      return cached.state();
+    }
+    reads.add(
+        startRead(
+            version,
+            () -> {
+              var _ = log.readDescendant(version.version(), version.commitId());
+            }));
+    return null;
   }
 
   /**

@@ -3,6 +3,7 @@ package io.sluice.storage.segmentstore.read;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.storage.segmentstore.format.Section;
+import io.sluice.storage.segmentstore.log.ManifestLog;
 import io.sluice.storage.segmentstore.object.SegmentStore;
 
 /** The errors after which a query can still read its rows from their files. */
@@ -28,7 +29,8 @@ public final class StoreErrors {
   /** Returns whether {@code error} reports an object of the store whose bytes have changed. */
   static boolean isCorruption(QueryException error) {
     return SegmentStore.isDamage(error)
-        && String.valueOf(error.getMessage()).contains(WRONG_CHECKSUM);
+        && (error.getMessage().contains(WRONG_CHECKSUM)
+            || error.getMessage().contains(ManifestLog.OTHER_HISTORY));
   }
 
   static QueryException createOutdatedError(long version, long purgedVersion) {

@@ -57,6 +57,7 @@ final class TableFollower {
   // Only the polling thread uses these.
   private TableSnapshot latestTable;
   private TableManifest latestLog = TableManifest.EMPTY;
+  private long latestCommitId;
 
   TableFollower(StoreGeneration generation, TableSnapshot table, int keyColumnIndex) {
     this.generation = generation;
@@ -96,7 +97,9 @@ final class TableFollower {
 
   /** Reads the log for the next {@link #followLog}, and returns it. Blocks. */
   TableManifest readLog() {
-    latestLog = generation.getTableLog(tableId).readLatest().state();
+    Versioned<TableManifest> latest = generation.getTableLog(tableId).readLatest();
+    latestLog = latest.state();
+    latestCommitId = latest.commitId();
     return latestLog;
   }
 
@@ -115,6 +118,7 @@ final class TableFollower {
                 generation.getId(),
                 tableId,
                 latestLog.version(),
+                latestCommitId,
                 map.version(),
                 latestLog.rowIdLimit()),
             latestLog,

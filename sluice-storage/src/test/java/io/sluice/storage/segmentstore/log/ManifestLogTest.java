@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -102,6 +103,28 @@ class ManifestLogTest {
     assertState(() -> openLog().readAtLeast(1), SqlState.INDEX_CORRUPTED);
     appendDeltas(2);
     assertState(log::readLatest, SqlState.INDEX_CORRUPTED);
+  }
+
+  @Test
+  void refusesVersionOfRestoredStoreButAcceptsAnyOwnAncestor() {
+    Versioned<List<Integer>> common = appendDeltas(2).getCached();
+    Map<String, byte[]> copy = Map.copyOf(store.getObjects());
+    Versioned<List<Integer>> lost = appendDeltas(1).getCached();
+    appendDeltas(40);
+    ManifestLog<List<Integer>, Integer> worker = openLog();
+    worker.readLatest();
+    assertThat(worker.findDescendant(lost.version(), lost.commitId())).isNull();
+    assertThat(worker.readDescendant(lost.version(), lost.commitId()).version()).isEqualTo(43);
+    assertThat(worker.findDescendant(lost.version(), lost.commitId())).isNotNull();
+
+    store.getObjects().keySet().retainAll(copy.keySet());
+    assertState(() -> worker.readDescendant(2, common.commitId()), SqlState.INDEX_CORRUPTED);
+    for (int count = 0; count < 45; count++) {
+      Versioned<List<Integer>> repeated = appendDeltas(1).getCached();
+      assertThat(worker.findDescendant(repeated.version(), repeated.commitId())).isNull();
+      assertThatThrownBy(() -> worker.readDescendant(repeated.version(), repeated.commitId()))
+          .hasMessageContaining(ManifestLog.OTHER_HISTORY);
+    }
   }
 
   @Test
