@@ -38,3 +38,15 @@ An attempt that outlasts its range frees it. A backlog of heavy queries that wer
 
 That still let about 90 of 100 simulated queries start, whose first prediction was 3,000 times too low: each range admits its share before they reach it. They then exceed the limits of the heavier ranges many times.
 The room for other tenants was at first a higher limit, which such a burst took. It is now a reserve with its own account.
+
+## On 32 machines
+
+One run with 256 clients on two coordinators served 554 queries a second, against 517 with 40 clients; the release had 117 and 200. Queries of under 100,000 rows had a p99 of 0.18 s, and those of up to a million 0.53 s. The largest waited up to 45 s, beside 21% of idle cores.
+
+Memory, not CPU time, seems to have held them. Workers had about 120 MB of query memory, with peaks at the arbitrator's share of a quarter of the pool, and even the largest tenant's tiny queries queued for 70 ms at the median.
+
+| Cause | Change |
+|---|---|
+| Workers refused 14% of the largest tenant's queries for their priority's share, each time after all others had set it up. | That share no longer applies to wide queries that are known to be light. |
+| While one query waited for memory, the tenant's next ones reserved theirs first. Their own round trips then counted as such a wait. 78% of its queries were queued for some reason. | Only a refused query has that effect. |
+| Each worker was charged the greatest peak of any, usually that of the final stage. | It is charged the mean. |

@@ -82,6 +82,33 @@ class OverloadTest {
   }
 
   @Test
+  void stopsReservingMemoryOnceTheRefusedQueriesHaveStarted() {
+    for (int index = 0; index < WORKER_COUNT; index++) {
+      simulation.getNetwork().setDelay(SimulatedCluster.getAddress("w" + index), 30_000_000);
+    }
+    new ClosedLoop(cluster, SMALL_QUERY, "1000").addClients(12, "c0");
+    simulation.runFor(Duration.ofMillis(500));
+    AtomicInteger requestCount = new AtomicInteger();
+    simulation
+        .getNetwork()
+        .setObserver((type, _) -> requestCount.addAndGet(type == ReserveMessage.TYPE ? 1 : 0));
+    List<MemoryAccount> accounts =
+        IntStream.range(0, WORKER_COUNT)
+            .mapToObj(index -> cluster.getProcess("w" + index).pool())
+            .map(pool -> pool.createQueryMemory().createAccount())
+            .toList();
+    accounts.forEach(account -> account.reserve(POOL_BYTES * 94 / 100));
+    simulation.runFor(Duration.ofMillis(300));
+    accounts.forEach(MemoryAccount::releaseAll);
+    simulation.runFor(Duration.ofMillis(500));
+    assertThat(requestCount.getAndSet(0)).isPositive();
+
+    simulation.runFor(Duration.ofMillis(500));
+
+    assertThat(requestCount).hasValue(0);
+  }
+
+  @Test
   void movesQueuedQueriesAwayFromAPausedWorker() {
     cluster.runQuery(SMALL_QUERY, 0);
     String workerId =

@@ -9,6 +9,7 @@ import java.util.List;
  *
  * @param arrivalOrder lower for older queries; all attempts of a query have the same
  * @param cpuNanos the mean over the workers
+ * @param memoryBytes the mean of the workers' peaks
  * @param partitionCount the threads of one worker that it can use
  */
 public record AttemptDemand(

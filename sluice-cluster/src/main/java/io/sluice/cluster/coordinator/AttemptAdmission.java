@@ -68,7 +68,7 @@ final class AttemptAdmission {
    */
   @Nullable MemoryReservations planReservations(Attempt attempt) {
     Placement placement = attempt.getPlacement();
-    return mustQueue || context.backlogs().hasBacklog(getMemoryKey(placement))
+    return mustQueue || context.backlogs().hasBacklog(getMemoryKey(placement, true))
         ? new MemoryReservations(
             execution,
             attempt.getAttemptId(),
@@ -105,6 +105,7 @@ final class AttemptAdmission {
         minimumBytes,
         costClass,
         isBacklogged,
+        Placement.isWide(placement.shares().size()),
         minimumBytes > placement.computeMaxSharedMinimum(workerIndex)
             ? 0
             : computeLightMillis(placement, costClass),
@@ -116,10 +117,17 @@ final class AttemptAdmission {
         query.tenant(), Backlogs.Resource.CAPACITY, predictDemand(placement).computeLevel());
   }
 
-  /** An attempt whose minimum includes operator state may wait longer than others of its class. */
   Backlogs.Key getMemoryKey(Placement placement) {
+    return getMemoryKey(placement, mustQueue);
+  }
+
+  /** An attempt whose minimum includes operator state may wait longer than others of its class. */
+  private Backlogs.Key getMemoryKey(Placement placement, boolean wasRefused) {
     int sizeClass = 2 * predictCostClass(placement).ordinal() + (placement.scansManyRows() ? 1 : 0);
-    return new Backlogs.Key(query.tenant(), Backlogs.Resource.MEMORY, sizeClass);
+    return new Backlogs.Key(
+        query.tenant(),
+        wasRefused ? Backlogs.Resource.REFUSED_MEMORY : Backlogs.Resource.MEMORY,
+        sizeClass);
   }
 
   private short computeLightMillis(Placement placement, CostClass costClass) {

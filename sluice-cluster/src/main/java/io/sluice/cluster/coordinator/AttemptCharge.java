@@ -25,7 +25,10 @@ final class AttemptCharge {
   private @Nullable Ticket ticket;
 
   private int predictedLevel;
+
+  /** The sum of the workers' peaks. */
   private long peakMemoryBytes;
+
   private boolean isClientBlocked;
 
   AttemptCharge(AdmissionQueue queue, UsageHistory history, String tenant, Placement placement) {
@@ -83,7 +86,7 @@ final class AttemptCharge {
 
   /** Applies one worker's last report. */
   void recordEnd(AttemptUsage usage) {
-    peakMemoryBytes = Math.max(peakMemoryBytes, usage.peakMemoryBytes());
+    peakMemoryBytes += usage.peakMemoryBytes();
     // The charge of a worker that has refused the attempt stays until its successor has one.
     if (ticket != null && workerCount > 1 && usage.cpuNanos() > 0) {
       queue.releasePart(ticket, usage.workerIndex());
@@ -92,7 +95,8 @@ final class AttemptCharge {
 
   /** Records the sum of all workers' last reports, for an attempt that has completed. */
   void recordFinalUsage(long totalCpuNanos) {
-    history.recordCompletion(tenant, meanRowCount, totalCpuNanos / workerCount, peakMemoryBytes);
+    history.recordCompletion(
+        tenant, meanRowCount, totalCpuNanos / workerCount, peakMemoryBytes / workerCount);
   }
 
   /** Releases the charges or withdraws the request. Idempotent. */

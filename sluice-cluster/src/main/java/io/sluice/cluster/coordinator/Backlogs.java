@@ -29,7 +29,12 @@ final class Backlogs {
     /** Its turn in the {@link AdmissionQueue}. */
     CAPACITY,
     /** Its minimum of memory on the workers. */
-    MEMORY
+    MEMORY,
+    /**
+     * The same, after a refusal. Only such a wait makes further queries reserve their memory, or
+     * their own round trips would keep them doing so for ever.
+     */
+    REFUSED_MEMORY
   }
 
   /**

@@ -154,6 +154,15 @@ final class AttemptReservation implements Reservation, MemoryOwner {
     };
   }
 
+  /**
+   * Its coordinator has charged a wide light attempt with its measured memory. A refusal by one
+   * worker would waste the set-up on all others.
+   */
+  @Override
+  public boolean obeysPriorityShare() {
+    return !(demand.isWide() && demand.lightMillis() == ResourceDemand.UNLIMITED_MILLIS);
+  }
+
   @Override
   public boolean isDelivering() {
     return isDelivering;

@@ -3,7 +3,6 @@ package io.sluice.cluster.worker;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.cluster.api.InstanceWait;
 import io.sluice.cluster.config.WorkerRuntime;
-import io.sluice.cluster.placement.Placement;
 import io.sluice.cluster.protocol.Assignment;
 import io.sluice.cluster.protocol.AttemptDefinition;
 import io.sluice.cluster.protocol.AttemptProfile;
@@ -127,7 +126,7 @@ final class WorkerAttempt implements InstanceListener {
     if (attempt.isLight()) {
       taskGroup.markLight();
     }
-    if (Placement.isWide(attempt.workers().size())) {
+    if (assignment.demand().isWide()) {
       taskGroup.markWide();
     }
     this.stallDetector =

@@ -351,6 +351,7 @@ public final class MemoryArbitrator {
   private boolean exceedsPriorityShare(
       MemoryRequest<?> request, MemoryPriority priority, Supplier<UsageSnapshot> usage) {
     return request instanceof MemoryRequest.Admission
+        && request.query.getOwner().obeysPriorityShare()
         && pool.getQueryBytes() + request.getBytes() > pool.computeQueryShare(PRIORITY_SHARE)
         && !usage
             .get()

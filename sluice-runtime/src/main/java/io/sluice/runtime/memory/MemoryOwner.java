@@ -15,6 +15,11 @@ public interface MemoryOwner {
 
   MemoryPriority getPriority();
 
+  /** Returns whether the attempt is admitted only within its priority's share of the pool. */
+  default boolean obeysPriorityShare() {
+    return true;
+  }
+
   /** Returns whether rows have left for its client, so that it cannot restart unnoticed. */
   boolean isDelivering();
 

@@ -95,7 +95,7 @@ class StartCodecTest {
             new Assignment(
                 attempt,
                 1,
-                new ResourceDemand(4096, CostClass.SHORT, true, (short) 5, 6),
+                new ResourceDemand(4096, CostClass.SHORT, true, false, (short) 5, 6),
                 List.of(splits),
                 null),
             false)
