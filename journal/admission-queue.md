@@ -18,6 +18,21 @@ On 32 machines, 256 clients got 117 queries a second where 40 got 200, with 45% 
 
 The limit of CPU time is the interval of the workers' reports. What is admitted without news can thus be finished before the next news, and a wide query's round trips leave no thread idle.
 
+## On one machine
+
+Two workers of 2 threads and 3 GB shared four cores with their coordinator and the clients. The table had only the eight tenants of the shuffling queries, a larger one and the small ones. Each figure is from one run of 25 s, with unchecked answers.
+Rows are a fairer measure than queries, because fair queueing favours the cheaper ones.
+
+| | Release 0.5.0 | This queue |
+|---|---|---|
+| 8 clients of queries of 0.4 core-seconds, million rows a second | | 8.6, with 23% idle |
+| 400 clients | 5.1, and 134 failed | 13.1, and none failed |
+| Other tenants' p99 beside those, and alone | 490 and 26 ms | 21 and 27 ms |
+| 4,000 clients | | 15.3, and 3 failed |
+| Tiny queries a second, 16 and 400 clients | 1,938 and 3,836 | 2,056 and 3,804 |
+
+The three failures were not examined. At 12 queries a second, 4,000 clients wait longer than the default queue timeout of 5 minutes, so a predicted timeout is the likely cause. A prediction now extends to twice the age of its backlog, instead of ten times.
+
 ## Attempts on many workers
 
 No moment may come at which all of 31 saturated workers have room, so the limits are soft.

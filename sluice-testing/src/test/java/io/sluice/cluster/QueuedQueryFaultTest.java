@@ -1,6 +1,5 @@
 package io.sluice.cluster;
 
-import io.sluice.simulation.SeedSweep;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.cluster.config.NodeRole;
@@ -8,6 +7,7 @@ import io.sluice.cluster.protocol.LoadMessage;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.runtime.memory.MemoryAccount;
+import io.sluice.simulation.SeedSweep;
 import io.sluice.simulation.SimulatedNode;
 import io.sluice.simulation.Simulation;
 import java.time.Duration;
@@ -54,7 +54,8 @@ class QueuedQueryFaultTest {
 
     for (int workerIndex = 0; workerIndex < 3; workerIndex++) {
       simulation.runFor(Duration.ofMillis(random.nextInt(150)));
-      injectFault(cluster, "w" + (seed + workerIndex) % WORKER_COUNT, (seed + workerIndex) % 3, random);
+      injectFault(
+          cluster, "w" + (seed + workerIndex) % WORKER_COUNT, (seed + workerIndex) % 3, random);
     }
     assertThat(
             simulation.runUntil(
@@ -95,8 +96,10 @@ class QueuedQueryFaultTest {
       host.pause();
       repair = host::resume;
     } else {
-      MemoryAccount account = cluster.getProcess(workerId).pool().createQueryMemory().createAccount();
-      account.tryReserve(POOL_BYTES * 85 / 100 - cluster.getProcess(workerId).pool().getQueryBytes());
+      MemoryAccount account =
+          cluster.getProcess(workerId).pool().createQueryMemory().createAccount();
+      account.tryReserve(
+          POOL_BYTES * 85 / 100 - cluster.getProcess(workerId).pool().getQueryBytes());
       repair = account::releaseAll;
     }
     cluster.getSimulation().scheduleAction(random.nextLong(10_000_000_000L), repair);
