@@ -52,9 +52,9 @@ final class QueryEndpoint {
   }
 
   private void splitStatements(User user, QueryBody body, Response response) {
-    response.setFormat(body.format(), body.isCompressed());
     SessionSettings settings;
     try {
+      response.setFormat(body.format(), body.isCompressed());
       requestBytes += RequestSizes.estimateStatementBytes(body.sql());
       connection.reserveRequestBytes(user.getMemoryOwner(), requestBytes);
       settings = resolveSettings(user, body.settings());

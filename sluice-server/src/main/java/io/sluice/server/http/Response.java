@@ -13,6 +13,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.sluice.execution.result.ResultFormat;
 import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
 import io.sluice.server.net.SocketWriter;
 import java.net.URLEncoder;
 import java.util.function.Consumer;
@@ -85,8 +86,18 @@ final class Response {
     return format;
   }
 
-  /** Sets how a stream is encoded. DataRow messages become CSV. */
+  /**
+   * Sets how a stream is encoded. DataRow messages become CSV.
+   *
+   * @throws QueryException for CSV without chunks, which could not show that it is incomplete
+   */
   void setFormat(ResultFormat format, boolean isCompressed) {
+    if (!isChunked && format.protocol() == ResultFormat.Protocol.POSTGRES) {
+      throw new QueryException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "\"format\": \"csv\" needs HTTP/1.1, because HTTP/1.0 cannot show that a result has failed"
+              + " midway");
+    }
     this.format = format;
     this.gzip = isCompressed ? new GzipFramer() : null;
   }

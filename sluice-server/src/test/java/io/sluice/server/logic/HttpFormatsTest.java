@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -48,6 +49,23 @@ class HttpFormatsTest {
     assertThat(response.headers().firstValue("Content-Type")).hasValue("text/csv; charset=utf-8");
     assertThat(new String(response.body(), UTF_8))
         .isEqualTo("\"a,b\",c,d,e\n1,\"a,\"\"b\"\"\n\",\"\",\n");
+  }
+
+  @Test
+  void refusesCsvWithoutChunks() throws IOException {
+    String body = "{\"sql\": \"SELECT 1\", \"format\": \"csv\"}";
+    try (Socket socket = new Socket("127.0.0.1", node.getHttpPort())) {
+      socket
+          .getOutputStream()
+          .write(
+              "POST /v1/query HTTP/1.0\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s"
+                  .formatted(body.length(), body)
+                  .getBytes(UTF_8));
+      assertThat(socket.getInputStream().readAllBytes())
+          .asString(UTF_8)
+          .contains("0A000", "needs HTTP/1.1")
+          .doesNotContain("text/csv");
+    }
   }
 
   @Test
