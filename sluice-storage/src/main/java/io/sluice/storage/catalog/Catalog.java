@@ -83,6 +83,13 @@ public interface Catalog {
    */
   default void pinDesign(PhysicalDesign pins) {}
 
+  /**
+   * Spares the verification of the parts that the thread-safe {@code partIds} accepts, because
+   * their tenant and time columns have been decoded whole. A part's id covers which statistics that
+   * has checked.
+   */
+  default void trustDecodedParts(LongPredicate partIds) {}
+
   /** Returns the lag of each table by name, or nothing without a segment store. */
   default Map<String, IndexLag> measureIndexLags() {
     return Map.of();

@@ -193,6 +193,11 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
   }
 
   @Override
+  public void trustDecodedParts(LongPredicate partIds) {
+    verifications.trustDecodedParts(partIds);
+  }
+
+  @Override
   public void pinDesign(PhysicalDesign pins) {
     PhysicalDesign pinned = design.withDefaults(pins);
     if (!pinned.equals(design)) {

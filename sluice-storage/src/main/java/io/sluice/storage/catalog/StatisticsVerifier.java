@@ -10,6 +10,7 @@ import io.sluice.storage.source.FileBinder;
 import io.sluice.storage.source.FileDefect;
 import io.sluice.storage.source.FileVerifier;
 import io.sluice.storage.source.FooterCache;
+import io.sluice.storage.source.RowGroupRange;
 import io.sluice.storage.source.StatisticsContradiction;
 import io.sluice.storage.source.TableDefinition;
 import io.sluice.storage.store.StoredObject;
@@ -209,10 +210,23 @@ final class StatisticsVerifier {
   private Runnable createRead(FileSet files, TableFile.Parsed file, Progress progress) {
     Map<Long, FileDefect.ValueRange> ranges = requireNonNull(progress.usedRanges);
     return () -> {
-      if (tryVerifyFile(files, file)) {
+      if ((ranges.isEmpty() && isDecoded(files.binder(), file.summary()))
+          || tryVerifyFile(files, file)) {
         recordVerification(progress, ranges);
       }
     };
+  }
+
+  /**
+   * Returns whether {@code file} is one part, whose bounds an indexer has compared with its rows.
+   */
+  private boolean isDecoded(FileBinder binder, CatalogFile file) {
+    RowGroupRange whole = file.selectRowGroups(0, file.rowGroupRowCounts().length);
+    return file.rowCount() <= Integer.MAX_VALUE
+        && scheduler.isDecodedPart(
+            TableDefinition.defineFileTable(binder)
+                .describeRange(whole, (int) file.rowCount())
+                .id());
   }
 
   private synchronized void recordVerification(

@@ -10,6 +10,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 
 /**
@@ -44,6 +45,7 @@ final class VerificationScheduler {
 
   private volatile Duration timeout = STARTUP_TIMEOUT;
   private volatile boolean isStopped;
+  private volatile LongPredicate decodedPartIds = _ -> false;
 
   VerificationScheduler() {
     executor.allowCoreThreadTimeOut(true);
@@ -88,6 +90,15 @@ final class VerificationScheduler {
             }
           }
         });
+  }
+
+  /** See {@link Catalog#trustDecodedParts}. */
+  void trustDecodedParts(LongPredicate partIds) {
+    decodedPartIds = partIds;
+  }
+
+  boolean isDecodedPart(long partId) {
+    return decodedPartIds.test(partId);
   }
 
   void stopBackgroundReads() {

@@ -66,6 +66,9 @@ public final class IndexedCatalog implements Catalog, AutoCloseable {
   public IndexedCatalog(Catalog source, StoreRoot root) {
     this.source = source;
     this.root = root;
+    Collection<TableFollower> followers = followersByTable.values();
+    source.trustDecodedParts(
+        partId -> followers.stream().anyMatch(follower -> follower.containsPart(partId)));
   }
 
   /** Reads all logs, which blocks, and then keeps reading them on {@code executor}. */

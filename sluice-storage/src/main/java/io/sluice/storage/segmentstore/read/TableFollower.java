@@ -80,6 +80,11 @@ final class TableFollower {
     return state instanceof State current ? current.coverage().measureLag() : null;
   }
 
+  boolean containsPart(long partId) {
+    return state instanceof State current
+        && current.coverage().getLog().manifest().parts().findPart(partId) != null;
+  }
+
   boolean isComplete() {
     return state instanceof State current && current.coverage().isComplete();
   }
