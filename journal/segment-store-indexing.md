@@ -51,6 +51,8 @@ The remaining profile is flat. Decoding Parquet is a fifth of it, and writing th
 In the first run, indexing threads waited for 28 of 50 s in the read-ahead of single columns: each column of each piece opened a window of its own, with a request for each chunk, or 900 for a file.
 A piece's row groups are now fetched together, in requests of 4 MB, while the previous piece is written. That holds the piece's compressed bytes in memory, about 24 a row.
 
+The next run, without queries and with other changes too, indexed 124 GB in 165 s, had compacted it after 217 s, and read the files once. From its shares of the cores, the indexing threads took 29 core-seconds a GB, or 43 with the compiler, the collector and the S3 client. So the aim of 25 is not met.
+
 ## What failed
 
 A worker with 107 MB for a task writes segments of about a million rows, which the policy counted as small. Each compaction would have rewritten all earlier ones, without enlarging them.
