@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record SectionDirectory(List<ColumnEntry> columns) {
   /** Changes with this layout, the column encodings, decoded values and the manifests' forms. */
-  public static final int FORMAT_VERSION = 2;
+  public static final int FORMAT_VERSION = 3;
 
   /** The id of the hidden bigint column of {@linkplain Section#rowIds row ids}. */
   public static final long ROW_ID_COLUMN = 0;

@@ -10,8 +10,6 @@ import io.sluice.storage.segmentstore.manifest.PartitionManifest;
 import io.sluice.storage.segmentstore.manifest.PartitionMap;
 import io.sluice.storage.segmentstore.manifest.TableDelta;
 import io.sluice.storage.segmentstore.manifest.TableManifest;
-import io.sluice.storage.segmentstore.manifest.TableSegments;
-import io.sluice.storage.segmentstore.object.ObjectKey;
 import io.sluice.storage.segmentstore.object.SegmentStore;
 import java.util.HexFormat;
 import java.util.Map;
@@ -115,16 +113,13 @@ public final class StoreGeneration {
   }
 
   public ManifestLog<PartitionManifest, PartitionDelta> getPartitionLog(PartitionId partition) {
-    return partitionLogs.computeIfAbsent(
-        partition.computeHash(),
-        hash ->
-            new ManifestLog<>(
-                store, getPartitionPrefix(hash), PARTITION_TYPE, randomIds, this::readTableLogs));
+    return partitionLogs.computeIfAbsent(partition.computeHash(), this::openPartitionLog);
   }
 
   /** Returns an instance whose cached state this generation does not retain. */
   public ManifestLog<PartitionManifest, PartitionDelta> openPartitionLog(long partitionHash) {
-    return new ManifestLog<>(store, getPartitionPrefix(partitionHash), PARTITION_TYPE, randomIds);
+    return new ManifestLog<>(
+        store, getPartitionPrefix(partitionHash), PARTITION_TYPE, randomIds, this::checkTableLogs);
   }
 
   /** Returns the prefix of the keys of all logs of this generation. */
@@ -133,27 +128,13 @@ public final class StoreGeneration {
   }
 
   /**
-   * Row ids have a meaning only in one history of their table's log. A node therefore knows that
-   * history as far as any of its partitions does, and notices when another node names a different
-   * one.
+   * Makes sure that a node's partitions and tables all have one history, and so the same row ids.
    */
-  private void readTableLogs(PartitionManifest manifest) {
+  private void checkTableLogs(PartitionManifest manifest) {
     manifest
         .tables()
-        .forEach((tableId, segments) -> {
-          ManifestLog<TableManifest, TableDelta> log = getTableLog(tableId);
-          if (!coversSegments(log.getCached().state(), segments)
-              && !coversSegments(log.readLatest().state(), segments)) {
-            throw store.createDamageError(
-                new ObjectKey(getPrefix() + "tables/" + HexFormat.of().toHexDigits(tableId)),
-                ManifestLog.OTHER_HISTORY);
-          }
-        });
-  }
-
-  private static boolean coversSegments(TableManifest table, TableSegments segments) {
-    return segments.consumedRowId() <= table.rowIdLimit()
-        && segments.purgedVersion() <= table.version();
+        .forEach((tableId, segments) ->
+            getTableLog(tableId).checkAncestor(segments.tableVersion(), segments.tableCommitId()));
   }
 
   private String getTablePrefix(long tableId) {

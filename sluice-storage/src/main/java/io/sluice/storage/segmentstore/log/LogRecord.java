@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 record LogRecord(
     int formatVersion, long version, long commitId, long parentId, ByteBuffer payload) {
   private static final int MAGIC = 0x534C4C47;
+  private static final int COMMIT_ID_OFFSET = 2 * Integer.BYTES + Long.BYTES;
   private static final int HEADER_BYTES = 2 * Integer.BYTES + 3 * Long.BYTES;
 
   /** Returns the verified record of {@code version} at {@code key}, or null if there is none. */
@@ -51,6 +52,19 @@ record LogRecord(
               .formatted(key, store.getLocation(), record.formatVersion, maxFormatVersion));
     }
     return record;
+  }
+
+  /** Reads only that field. It is random, so a match needs no checksum. */
+  static boolean hasCommitId(SegmentStore store, ObjectKey key, long commitId) {
+    try {
+      return ByteBuffer.wrap(store.readRange(key, COMMIT_ID_OFFSET, Long.BYTES)).getLong()
+          == commitId;
+    } catch (QueryException failure) {
+      if (SegmentStore.isDamage(failure)) {
+        return false;
+      }
+      throw failure;
+    }
   }
 
   byte[] encodeRecord() {

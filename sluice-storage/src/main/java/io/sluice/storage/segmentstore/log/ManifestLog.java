@@ -36,7 +36,7 @@ public final class ManifestLog<T, D> {
   private static final long REQUEST_BYTES = 1 << 20;
 
   private static final long MIN_REPLAY_BYTES = 8 * REQUEST_BYTES;
-  private static final int ANCESTOR_COUNT = 32;
+  private static final int ANCESTOR_COUNT = 128;
 
   /** Ends the message of the error for a store whose log has been rolled back. */
   public static final String OTHER_HISTORY = "belongs to another history";
@@ -51,6 +51,9 @@ public final class ManifestLog<T, D> {
 
   /** By version modulo its length, the ids of commits that the cached version includes. */
   private final AtomicLongArray ancestorIds = new AtomicLongArray(ANCESTOR_COUNT);
+
+  /** A boundary that the store has had. No earlier commit can be verified. */
+  private volatile long knownBoundary;
 
   /**
    * @param prefix the keys' common prefix, with a final slash
@@ -109,17 +112,29 @@ public final class ManifestLog<T, D> {
 
   /** Like {@link #readAtLeast}, but fails unless the result includes the given commit. */
   public Versioned<T> readDescendant(long version, long commitId) {
+    if (!checkAncestor(version, commitId)) {
+      throw createExpiryError(version);
+    }
+    return getCached();
+  }
+
+  /**
+   * Reads the log up to the given commit, and fails if either that or the cached version belongs to
+   * another history. Returns false if the commit is too old to tell.
+   */
+  public boolean checkAncestor(long version, long commitId) {
+    if (version == 0 || findDescendant(version, commitId) != null) {
+      return true;
+    }
+    boolean isVerified = version >= knownBoundary && isInStore(version, commitId);
     Versioned<T> result = readAtLeast(version);
-    if (version > 0 && findDescendant(version, commitId) == null) {
-      if (!isInStore(version, commitId)) {
-        throw createExpiryError(version);
-      }
+    if (isVerified && findDescendant(version, commitId) == null) {
       while (!isInStore(result.version(), result.commitId())) {
         result = readAtLeast(result.version() + 1);
       }
       ancestorIds.set((int) (version % ANCESTOR_COUNT), commitId);
     }
-    return result;
+    return isVerified;
   }
 
   /**
@@ -226,11 +241,13 @@ public final class ManifestLog<T, D> {
    */
   private boolean isInStore(long version, long commitId) {
     for (Kind kind : List.of(Kind.DELTA, Kind.CHECKPOINT)) {
-      if (readRecord(kind, version) instanceof LogRecord record && record.commitId() == commitId) {
+      if (LogRecord.hasCommitId(store, directory.createKey(kind, version), commitId)) {
         return true;
       }
     }
-    if (directory.readBoundary() <= version) {
+    long boundary = directory.readBoundary();
+    knownBoundary = boundary;
+    if (boundary <= version) {
       throw store.createDamageError(directory.createKey(Kind.DELTA, version), OTHER_HISTORY);
     }
     return false;

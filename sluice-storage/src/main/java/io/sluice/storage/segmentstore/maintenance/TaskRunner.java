@@ -113,13 +113,12 @@ public final class TaskRunner {
       StoreGeneration generation, IndexTask.CompactPartition task, MemoryBudget budget) {
     ManifestLog<PartitionManifest, PartitionDelta> log =
         generation.getPartitionLog(task.partition());
-    TableManifest table =
-        generation
-            .getTableLog(task.tableId())
-            .readDescendant(task.tableVersion(), task.tableCommitId())
-            .state();
+    ManifestLog<TableManifest, ?> tableLog = generation.getTableLog(task.tableId());
+    Versioned<TableManifest> source =
+        tableLog.readDescendant(task.tableVersion(), task.tableCommitId());
     Versioned<PartitionManifest> base = log.readLatest();
     while (true) {
+      TableManifest table = source.state();
       TableSegments segments = base.state().getTable(task.tableId());
       if (segments.consumedRowId() < table.getRequiredRowId(task.partition())) {
         throw new QueryException(
@@ -132,7 +131,7 @@ public final class TaskRunner {
       }
       if (segments.consumedRowId() > table.rowIdLimit()
           || segments.purgedVersion() > table.version()) {
-        table = generation.getTableLog(task.tableId()).readAtLeast(table.version() + 1).state();
+        source = tableLog.readAtLeast(source.version() + 1);
         continue;
       }
       CompactionTask compaction =
@@ -143,7 +142,8 @@ public final class TaskRunner {
       }
       PartitionDelta delta =
           new Compactor(segmentStore, generation::createObjectId)
-              .compactPartition(compaction, getTaskBytes(), budget);
+              .compactPartition(compaction, getTaskBytes(), budget)
+              .withTableCommit(source.version(), source.commitId());
       base =
           log.tryCommit(base, delta) instanceof Versioned<PartitionManifest> committed
               ? committed

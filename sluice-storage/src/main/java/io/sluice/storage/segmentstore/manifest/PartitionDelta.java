@@ -16,6 +16,12 @@ public record PartitionDelta(
     List<Long> removedObjectIds,
     TableSegments added,
     List<StoredDictionary> dictionaries) {
+  /** Returns this delta with the commit of the table's log from which it was computed. */
+  public PartitionDelta withTableCommit(long version, long commitId) {
+    return new PartitionDelta(
+        tableId, removedObjectIds, added.withTableCommit(version, commitId), dictionaries);
+  }
+
   public void encode(ByteBuf output) {
     WirePrimitives.writeList(output.writeLong(tableId), removedObjectIds, output::writeLong);
     added.encode(output);

@@ -50,7 +50,9 @@ public record PartitionManifest(
             added.consumedRowId(),
             added.purgedVersion(),
             added.cleanVersion(),
-            List.copyOf(segments)));
+            List.copyOf(segments),
+            added.tableVersion(),
+            added.tableCommitId()));
 
     Map<Long, StoredDictionary> newDictionaries = new LinkedHashMap<>(dictionaries);
     delta.dictionaries().forEach(dictionary -> newDictionaries.put(dictionary.id(), dictionary));

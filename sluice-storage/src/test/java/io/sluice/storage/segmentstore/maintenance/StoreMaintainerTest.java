@@ -173,6 +173,26 @@ class StoreMaintainerTest {
   }
 
   @Test
+  void refusesAndRebuildsCopyWhosePartitionsAreNewerThanItsTable() {
+    addPart(600);
+    StoreMaintainer maintainer = startCoordinator();
+    leadFor(maintainer, Duration.ofSeconds(30));
+    List<String> copiedPaths = List.copyOf(store.getObjects().keySet());
+    FilePart lost = addPart(600);
+    leadFor(maintainer, Duration.ofSeconds(30));
+    store
+        .getObjects()
+        .keySet()
+        .removeIf(path -> path.contains("/tables/") && !copiedPaths.contains(path));
+
+    rowsByPart.remove(lost);
+    addPart(600);
+    workers.clear();
+    leadFor(startCoordinator(), Duration.ofSeconds(60));
+    assertCaughtUp();
+  }
+
+  @Test
   void reportsUnwritableStoreAndCatchesUpAfterwards() {
     addPart(1000);
     StoreMaintainer maintainer = startCoordinator();
