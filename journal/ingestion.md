@@ -58,3 +58,15 @@ Values go through the parser of SQL literals, so each type has one syntax. Three
 before day, digits as a date, and dropping the offset of a `timestamp`. The first two are errors, and the third converts to UTC.
 Arrow's Java reader needs `--add-opens` and memory outside the pool, so the IPC messages are read directly. `parquet-hadoop` writes
 the files without Hadoop, and its `created_by` is one whose statistics queries trust.
+
+## Removing files
+
+Iceberg's usual rule deletes an unreferenced file once it is three days old. A writer that pauses between its data file and its
+commit for longer would then commit a missing file, and the rule needs the store's clock. Here each file's name has the table's next
+sequence number at the time of its write. A sweep commits `sluice.file-floor`, and no later commit adds a file below it: a paused
+writer sees the floor in the version that it replaces, and writes its file again. A catalog checks only the branch's head, so the
+floor comes with an empty snapshot. A file that is unused and below the floor is deleted one sweep later; that delay only protects
+running queries. Files of other engines never match the names, and stay.
+
+Every coordinator may compact. A lease would need fencing, whereas a rewrite's commit already fails if an input is gone. A hint in
+`sluice.maintainer` saves the wasted work. Compaction sorts in memory, so the coordinator's memory bounds a file's size.

@@ -171,8 +171,9 @@ def open_location(kind: str, directory: Path) -> Iterator[DataLocation]:
         yield DataLocation(kind, directory, [s3, catalog])
 
 
-def post_rows(cluster: Cluster, table: str, body: bytes | str, coordinator_index: int = 0, **headers: str) -> requests.Response:
+def post_rows(cluster: Cluster, table: str, body: bytes | str, coordinator_index: int = 0, timeout_seconds: float = 60,
+              **headers: str) -> requests.Response:
     """Sends a batch. An underscore in the name of a header stands for a hyphen."""
     return requests.post(f"http://127.0.0.1:{cluster.http_port + coordinator_index}/v1/tables/{table}/rows",
-                         data=body.encode() if isinstance(body, str) else body, timeout=60,
+                         data=body.encode() if isinstance(body, str) else body, timeout=timeout_seconds,
                          headers={name.replace("_", "-"): value for name, value in headers.items()})

@@ -99,7 +99,7 @@ final class GroupAppend {
       return new Outcome(duplicates, null);
     }
     DataFile added = storeFile(base, newBatches);
-    stage.getTable().newAppend().appendFile(added).commit();
+    stage.addSnapshot(stage.getTable().newAppend().appendFile(added));
     keys.addRecords(stage, List.copyOf(newRecords.values()), nowSeconds);
     return new Outcome(duplicates, added);
   }

@@ -1,9 +1,13 @@
 package io.sluice.ingest;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.sluice.ingest.commit.KeyIndex;
 import io.sluice.ingest.commit.KeyRecord;
 import io.sluice.ingest.commit.TableCommitter;
 import io.sluice.ingest.file.IcebergFileIo;
+import io.sluice.ingest.maintenance.MaintenanceContext;
+import io.sluice.ingest.maintenance.MaintenanceScheduler;
 import io.sluice.ingest.row.BatchParser;
 import io.sluice.ingest.row.RowChunk;
 import io.sluice.ingest.row.RowCollector;
@@ -20,6 +24,7 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -47,6 +52,7 @@ public final class IngestService implements AutoCloseable {
   private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(30);
 
   private static final int MAX_BATCH_BYTES = 64 << 20;
+  private static final long MAX_REWRITE_BYTES = 2L << 30;
   private static final int LOADING_THREAD_COUNT = 4;
   private static final int MAX_CLEANUP_TASK_COUNT = 1024;
 
@@ -59,6 +65,7 @@ public final class IngestService implements AutoCloseable {
   private final BatchParser parser;
   private final DataLocations locations;
   private final IcebergFileIo io;
+  private final MaintenanceScheduler maintenance;
   private final ExecutorService parsingExecutor;
   private final ExecutorService loadingExecutor = createPool("load", LOADING_THREAD_COUNT);
   private final ExecutorService commitExecutor =
@@ -76,6 +83,10 @@ public final class IngestService implements AutoCloseable {
   /** Only the tables that have existed, so that requests for others leave nothing behind. */
   private final Map<String, TableAppender> appenders = new ConcurrentHashMap<>();
 
+  /** A table's appender and its maintenance share one. */
+  private final Cache<String, TableCommitter> committers =
+      Caffeine.newBuilder().executor(Runnable::run).weakValues().build();
+
   private final AtomicInteger pendingCount = new AtomicInteger();
   private final LongAdder committedRowCount = new LongAdder();
   private final LongAdder duplicateCount = new LongAdder();
@@ -88,7 +99,7 @@ public final class IngestService implements AutoCloseable {
   private record OpenTable(TableAppender appender, TableDefinition definition) {}
 
   /**
-   * Creates the service, which reads nothing yet.
+   * Creates the service, and starts the maintenance of its tables.
    *
    * @param budgets creates a thread-safe account of an owner within the configured memory. It
    *     throws 53000 if that is full
@@ -109,6 +120,20 @@ public final class IngestService implements AutoCloseable {
             config.dataLocation(), config.schemaLocations(), config.s3(), this::scheduleCleanup);
     this.io = new IcebergFileIo(locations.getFiles());
     budgets.apply(SERVICE_OWNER).reserve(IcebergFileIo.CACHE_BYTES);
+    this.maintenance =
+        new MaintenanceScheduler(
+            locations,
+            this::getCommitter,
+            new MaintenanceContext(
+                UUID.randomUUID().toString(),
+                config.tenantColumn(),
+                locations.getFiles(),
+                budgets.apply(SERVICE_OWNER),
+                Math.min(config.memoryBytes() / 3, MAX_REWRITE_BYTES),
+                footerMemory,
+                InstantSource.system(),
+                commitListener),
+            createThreadFactory("maintenance"));
   }
 
   /** Returns an empty buffer whose memory counts for {@code owner}, a tenant or a user. */
@@ -173,6 +198,7 @@ public final class IngestService implements AutoCloseable {
   /** Stops at once. A running commit then takes effect whole or not at all. */
   @Override
   public void close() {
+    maintenance.close();
     List.of(parsingExecutor, loadingExecutor, commitExecutor, cleanupExecutor)
         .forEach(ExecutorService::shutdownNow);
     locations.close();
@@ -270,12 +296,20 @@ public final class IngestService implements AutoCloseable {
 
   private TableAppender createAppender(String name) {
     return new TableAppender(
-        new TableCommitter(name, locations.openLog(name), io, this::scheduleCleanup),
+        getCommitter(name),
         new KeyIndex(budgets.apply(SERVICE_OWNER)),
         config.tenantColumn(),
         commitExecutor,
         InstantSource.system(),
-        () -> commitListener.accept(name));
+        () -> {
+          commitListener.accept(name);
+          maintenance.noteAppend(name);
+        });
+  }
+
+  private TableCommitter getCommitter(String name) {
+    return committers.get(
+        name, _ -> new TableCommitter(name, locations.openLog(name), io, this::scheduleCleanup));
   }
 
   private AppendResult finishRequest(

@@ -8,6 +8,8 @@ import io.sluice.ingest.commit.KeyIndex;
 import io.sluice.ingest.commit.KeyRecord;
 import io.sluice.ingest.commit.TableCommitter;
 import io.sluice.ingest.file.IcebergFileIo;
+import io.sluice.ingest.maintenance.MaintenanceContext;
+import io.sluice.ingest.maintenance.TableMaintainer;
 import io.sluice.ingest.row.BatchParser;
 import io.sluice.ingest.row.ParquetRowReader;
 import io.sluice.ingest.row.RowCollector;
@@ -43,7 +45,7 @@ import org.apache.iceberg.TableMetadata;
 /** A table in a {@link MemoryFileStore}, and writers that share only that store. */
 final class TestTable {
   static final String NAME = "events";
-  static final TableSettings DEFAULT_SETTINGS = new TableSettings(null, null);
+  static final TableSettings DEFAULT_SETTINGS = new TableSettings(null, null, null, null);
   static final S3Config NO_S3 = new S3Config(null, "us-east-1", false, null);
   static final TransientMemory FOOTER_MEMORY = new TransientMemory(new MemoryPool(64 << 20), null);
   static final MemoryBudget UNLIMITED =
@@ -162,6 +164,18 @@ final class TestTable {
     final TableCommitter committer =
         new TableCommitter(NAME, openLog(), new IcebergFileIo(store), TestTable::runCleanup);
     final KeyIndex keys = new KeyIndex(UNLIMITED);
+    final TableMaintainer maintainer =
+        new TableMaintainer(
+            committer,
+            new MaintenanceContext(
+                "test",
+                "tenant_id",
+                store,
+                UNLIMITED,
+                maxRewriteBytes,
+                FOOTER_MEMORY,
+                () -> now,
+                _ -> {}));
 
     GroupAppend.Outcome appendBatches(List<PendingBatch> batches) {
       return new GroupAppend(committer, keys, () -> now, batches).commitBatches();

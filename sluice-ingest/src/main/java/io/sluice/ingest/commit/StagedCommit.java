@@ -6,15 +6,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.LocationProviders;
+import org.apache.iceberg.SnapshotUpdate;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.LocationProvider;
+import org.apache.iceberg.relocated.com.google.common.util.concurrent.MoreExecutors;
 
 /**
  * The next version of a table while it is being built. The operations of {@link #getTable} write
@@ -22,6 +24,8 @@ import org.apache.iceberg.io.LocationProvider;
  * on a version that the caller has not seen.
  */
 public final class StagedCommit {
+  private static final ExecutorService CALLING_THREAD = MoreExecutors.newDirectExecutorService();
+
   private final TableMetadata base;
   private final IcebergFileIo io;
   private final Table table;
@@ -54,12 +58,15 @@ public final class StagedCommit {
     return io;
   }
 
-  public void setProperty(String key, String value) {
-    metadata = TableMetadata.buildFrom(metadata).setProperties(Map.of(key, value)).build();
+  /** Stages {@code update} of {@link #getTable} on this thread. The library polls its own pool. */
+  public void addSnapshot(SnapshotUpdate<?> update) {
+    update.scanManifestsWith(CALLING_THREAD);
+    update.writeManifestsWith(CALLING_THREAD, 1);
+    update.commit();
   }
 
-  public void removeProperty(String key) {
-    metadata = TableMetadata.buildFrom(metadata).removeProperties(Set.of(key)).build();
+  public void setProperty(String key, String value) {
+    metadata = TableMetadata.buildFrom(metadata).setProperties(Map.of(key, value)).build();
   }
 
   /** Has a file deleted once this attempt is known to be committed. */

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import org.apache.iceberg.ExpireSnapshots;
 import org.apache.iceberg.Snapshot;
@@ -40,6 +41,9 @@ public final class TableCommitter {
   private final TableLog log;
   private final IcebergFileIo io;
   private final Executor cleanupExecutor;
+
+  /** Spares the changes of one process their conflicts, in which the slower would never win. */
+  private final ReentrantLock turn = new ReentrantLock(true);
 
   private record Attempt<T>(StagedCommit stage, T result) {
     long getSequenceNumber() {
@@ -84,6 +88,11 @@ public final class TableCommitter {
     return log.loadHead().metadata();
   }
 
+  /** See {@link TableLog#repairHint}. */
+  public void repairHint() {
+    log.repairHint();
+  }
+
   /** Deletes files that no snapshot has or can get, in the background. */
   public void discardFiles(List<String> locations) {
     if (!locations.isEmpty()) {
@@ -101,6 +110,15 @@ public final class TableCommitter {
    */
   public <T> T commitChange(Duration timeout, Function<StagedCommit, T> change) {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    turn.lock();
+    try {
+      return runAttempts(deadlineNanos, change);
+    } finally {
+      turn.unlock();
+    }
+  }
+
+  private <T> T runAttempts(long deadlineNanos, Function<StagedCommit, T> change) {
     List<Attempt<T>> unresolved = new ArrayList<>();
     for (int failureCount = 0; ; ) {
       try {

@@ -5,9 +5,11 @@ import io.sluice.ingest.file.RoutingFileStore;
 import io.sluice.storage.store.RoutingObjectStore;
 import io.sluice.storage.store.S3Config;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.regex.Pattern;
 
@@ -48,10 +50,6 @@ public final class DataLocations implements AutoCloseable {
     return files;
   }
 
-  public RoutingObjectStore getObjects() {
-    return objects;
-  }
-
   /** Returns the log of a table, or throws 42P01 if none can have {@code name}. Does not block. */
   public TableLog openLog(String name) {
     int prefixLength = name.indexOf('.') + 1;
@@ -66,9 +64,14 @@ public final class DataLocations implements AutoCloseable {
     return Objects.requireNonNull(warehousesByPrefix.get(""));
   }
 
-  /** Returns the warehouses by the prefix of their tables' names. */
-  public Map<String, Warehouse> getWarehouses() {
-    return Map.copyOf(warehousesByPrefix);
+  /** Returns the names of all tables that {@link #openLog} accepts. Blocks. */
+  public Set<String> listTableNames() {
+    Set<String> names = new HashSet<>();
+    warehousesByPrefix.forEach((prefix, warehouse) ->
+        warehouse.listTableNames().stream()
+            .filter(TABLE_NAME.asMatchPredicate())
+            .forEach(name -> names.add(prefix + name)));
+    return names;
   }
 
   @Override

@@ -110,6 +110,17 @@ public final class DirectoryTableLog implements TableLog {
         "the latest metadata file in \"%s\" is missing".formatted(metadataDirectory));
   }
 
+  @Override
+  public void repairHint() {
+    if (lastVersion instanceof Version known) {
+      byte[] hint = store.readFile(getHintLocation());
+      String text = hint == null ? "" : new String(hint, UTF_8).strip();
+      if (!text.matches("[0-9]{1,18}") || Long.parseLong(text) < known.number()) {
+        writeHint(known.number());
+      }
+    }
+  }
+
   private Version parseVersion(long number, byte[] content) {
     TableMetadata metadata =
         TableMetadataParser.fromJson(getVersionLocation(number), new String(content, UTF_8));
@@ -157,8 +168,7 @@ public final class DirectoryTableLog implements TableLog {
   /** The hint is for other engines. A late write lowers it, so its writer looks for successors. */
   private void writeHint(long number) {
     for (int attempt = 0; attempt < 2; attempt++) {
-      store.replaceFile(
-          metadataDirectory + "/version-hint.text", Long.toString(number).getBytes(UTF_8));
+      store.replaceFile(getHintLocation(), Long.toString(number).getBytes(UTF_8));
       if (!store.hasFile(getVersionLocation(number + 1))
           && store.hasFile(getVersionLocation(number))) {
         return;
@@ -218,6 +228,10 @@ public final class DirectoryTableLog implements TableLog {
           }
         });
     return numbers.build().sorted().toArray();
+  }
+
+  private String getHintLocation() {
+    return metadataDirectory + "/version-hint.text";
   }
 
   private String getVersionLocation(long number) {

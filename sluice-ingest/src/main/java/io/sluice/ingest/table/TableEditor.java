@@ -75,7 +75,8 @@ public record TableEditor(DataLocations locations, String tenantColumn) {
     changeMetadata(
         name,
         base -> {
-          Map<String, String> changed = new HashMap<>(settings.createProperties(base.schema()));
+          Map<String, String> changed =
+              new HashMap<>(settings.createProperties(base.schema(), base.properties()));
           changed.entrySet().removeAll(base.properties().entrySet());
           return changed.isEmpty()
               ? base
@@ -101,6 +102,8 @@ public record TableEditor(DataLocations locations, String tenantColumn) {
         "time-column: "
             + (table.timeIndex() < 0 ? "none" : table.columns().get(table.timeIndex()).getName()));
     lines.add("idempotency-window: " + TableFormat.getKeyWindow(metadata).toSeconds() + "s");
+    lines.add("retention-days: " + TableFormat.getRetentionDays(metadata));
+    lines.add("deletion-delay: " + TableFormat.getDeletionDelay(metadata).toSeconds() + "s");
     lines.add("rows: " + summary.getOrDefault("total-records", "0"));
     lines.add("files: " + summary.getOrDefault("total-data-files", "0"));
     lines.add("location: " + metadata.location());
@@ -200,7 +203,7 @@ public record TableEditor(DataLocations locations, String tenantColumn) {
         .min(Comparator.comparing(field -> field.type().typeId() == Type.TypeID.DATE))
         .ifPresent(field ->
             properties.put(TableFormat.TIME_FIELD_PROPERTY, Integer.toString(field.fieldId())));
-    properties.putAll(settings.createProperties(schema));
+    properties.putAll(settings.createProperties(schema, properties));
     return properties;
   }
 

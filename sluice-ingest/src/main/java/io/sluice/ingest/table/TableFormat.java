@@ -27,6 +27,15 @@ public final class TableFormat {
 
   static final String KEY_WINDOW_PROPERTY = "sluice.idempotency-window-seconds";
 
+  /** Rows go once their time is this old. Absent or 0 keeps them. */
+  static final String RETENTION_PROPERTY = "sluice.retention-days";
+
+  /** The time for which a file stays after the last snapshot that has it is gone. */
+  static final String DELETION_DELAY_PROPERTY = "sluice.deletion-delay-seconds";
+
+  /** {@code ID:UNIX_TIME} of the last rewrite. It is a hint, on which no guarantee rests. */
+  public static final String MAINTAINER_PROPERTY = "sluice.maintainer";
+
   /** The files with the idempotency keys. It changes only together with a new snapshot. */
   public static final String KEY_RUNS_PROPERTY = "sluice.idempotency-runs";
 
@@ -41,6 +50,9 @@ public final class TableFormat {
 
   public static final Duration DEFAULT_KEY_WINDOW = Duration.ofHours(24);
 
+  public static final Duration MAX_DELETION_DELAY = Duration.ofDays(14);
+
+  private static final Duration DEFAULT_DELETION_DELAY = Duration.ofHours(1);
   private static final int ICEBERG_VERSION = 2;
   private static final int TABLE_ID_LENGTH = 8;
   private static final Pattern FILE_NAME = Pattern.compile("s([0-9]{12,18})-([^-]{8})-.+");
@@ -85,11 +97,6 @@ public final class TableFormat {
             "10000"));
   }
 
-  /** Returns whether a release of Sluice has created or adopted the table. */
-  public static boolean isManaged(TableMetadata metadata) {
-    return metadata.properties().containsKey(VERSION_PROPERTY);
-  }
-
   /** Throws unless this release may write the table. */
   public static void checkWritable(String name, TableMetadata metadata) {
     String version = metadata.properties().get(VERSION_PROPERTY);
@@ -113,6 +120,19 @@ public final class TableFormat {
   public static Duration getKeyWindow(TableMetadata metadata) {
     return Duration.ofSeconds(
         metadata.propertyAsLong(KEY_WINDOW_PROPERTY, DEFAULT_KEY_WINDOW.toSeconds()));
+  }
+
+  public static long getRetentionDays(TableMetadata metadata) {
+    return Math.clamp(
+        metadata.propertyAsLong(RETENTION_PROPERTY, 0), 0, TableSettings.MAX_RETENTION_DAYS);
+  }
+
+  public static Duration getDeletionDelay(TableMetadata metadata) {
+    return Duration.ofSeconds(
+        Math.clamp(
+            metadata.propertyAsLong(DELETION_DELAY_PROPERTY, DEFAULT_DELETION_DELAY.toSeconds()),
+            1,
+            MAX_DELETION_DELAY.toSeconds()));
   }
 
   public static long getFileFloor(TableMetadata metadata) {

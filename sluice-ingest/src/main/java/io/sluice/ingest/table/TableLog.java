@@ -14,6 +14,9 @@ public interface TableLog {
    */
   Head loadHead();
 
+  /** Completes what a writer that failed after its commit has left undone for other engines. */
+  default void repairHint() {}
+
   /**
    * One version.
    *

@@ -11,11 +11,17 @@ import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
 
 /** What a user sets for a table. A null component leaves its setting unchanged. */
-public record TableSettings(@Nullable String timeColumn, @Nullable Duration keyWindow) {
+public record TableSettings(
+    @Nullable String timeColumn,
+    @Nullable Duration keyWindow,
+    @Nullable Integer retentionDays,
+    @Nullable Duration deletionDelay) {
+  static final int MAX_RETENTION_DAYS = 100_000;
+
   private static final Duration MAX_KEY_WINDOW = Duration.ofDays(14);
 
-  /** Returns the properties that have these settings for a table with {@code schema}. */
-  Map<String, String> createProperties(Schema schema) {
+  /** Returns the properties that have these settings for a table with {@code current} ones. */
+  Map<String, String> createProperties(Schema schema, Map<String, String> current) {
     Map<String, String> properties = new HashMap<>();
     if (timeColumn != null) {
       int index =
@@ -30,14 +36,41 @@ public record TableSettings(@Nullable String timeColumn, @Nullable Duration keyW
           TableFormat.TIME_FIELD_PROPERTY, Integer.toString(schema.columns().get(index).fieldId()));
     }
     if (keyWindow != null) {
-      if (keyWindow.toSeconds() < 1 || keyWindow.compareTo(MAX_KEY_WINDOW) > 0) {
+      properties.put(
+          TableFormat.KEY_WINDOW_PROPERTY,
+          formatSeconds("--idempotency-window", keyWindow, MAX_KEY_WINDOW));
+    }
+    if (deletionDelay != null) {
+      properties.put(
+          TableFormat.DELETION_DELAY_PROPERTY,
+          formatSeconds("--deletion-delay", deletionDelay, TableFormat.MAX_DELETION_DELAY));
+    }
+    if (retentionDays != null) {
+      if (retentionDays < 0 || retentionDays > MAX_RETENTION_DAYS) {
         throw new QueryException(
             SqlState.INVALID_PARAMETER_VALUE,
-            "--idempotency-window must be between 1s and %dd".formatted(MAX_KEY_WINDOW.toDays()));
+            "--retention-days=%d is outside the range 0 to %d"
+                .formatted(retentionDays, MAX_RETENTION_DAYS));
+      } else if (retentionDays > 0
+          && timeColumn == null
+          && (!current.containsKey(TableFormat.TIME_FIELD_PROPERTY)
+              || schema.columns().stream().filter(TableSettings::isTime).count() > 1)) {
+        throw new QueryException(
+            SqlState.INVALID_PARAMETER_VALUE,
+            "--retention-days needs --time-column, unless the table has exactly one date or timestamp");
       }
-      properties.put(TableFormat.KEY_WINDOW_PROPERTY, Long.toString(keyWindow.toSeconds()));
+      properties.put(TableFormat.RETENTION_PROPERTY, retentionDays.toString());
     }
     return properties;
+  }
+
+  private static String formatSeconds(String optionName, Duration value, Duration maximum) {
+    if (value.toSeconds() < 1 || value.compareTo(maximum) > 0) {
+      throw new QueryException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "%s must be between 1s and %dd".formatted(optionName, maximum.toDays()));
+    }
+    return Long.toString(value.toSeconds());
   }
 
   static boolean isTime(Types.NestedField field) {

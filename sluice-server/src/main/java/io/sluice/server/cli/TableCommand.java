@@ -72,8 +72,20 @@ final class TableCommand {
         description = "How long a batch's key is remembered. Default: 24h.")
     @Nullable Duration keyWindow;
 
+    @Option(
+        names = "--retention-days",
+        paramLabel = "N",
+        description = "Deletes rows whose time is older. Default: 0, which keeps all.")
+    @Nullable Integer retentionDays;
+
+    @Option(
+        names = "--deletion-delay",
+        paramLabel = "DURATION",
+        description = "How long replaced files stay for running queries. Default: 1h.")
+    @Nullable Duration deletionDelay;
+
     TableSettings createSettings() {
-      return new TableSettings(timeColumn, keyWindow);
+      return new TableSettings(timeColumn, keyWindow, retentionDays, deletionDelay);
     }
   }
 
