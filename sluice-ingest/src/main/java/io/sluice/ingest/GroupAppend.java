@@ -110,7 +110,9 @@ final class GroupAppend {
         || !TableFormat.isCommittable(base, file.location())) {
       file =
           DataFileWriter.encodeFile(
-                  table, newBatches.stream().flatMap(batch -> batch.chunks.stream()).toList())
+                  table,
+                  newBatches.stream().flatMap(batch -> batch.chunks.stream()).toList(),
+                  false)
               .storeFile(committer.getIo().getStore(), base);
       fileBatches = newBatches;
       storedLocations.add(file.location());

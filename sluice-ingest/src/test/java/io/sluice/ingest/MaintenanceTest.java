@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileMetadata;
@@ -46,6 +47,28 @@ class MaintenanceTest {
     assertThat(table.readIds()).containsExactly(6L, 4L, 2L, 0L, 7L, 5L, 3L, 1L);
     assertThat(table.loadMetadata().currentSnapshot().operation()).isEqualTo("replace");
     assertThat(writer.maintainer.rewriteFiles()).isFalse();
+  }
+
+  @Test
+  void keepsRowsAcrossPagesAndRowGroups() {
+    table.maxRewriteBytes = 64 << 20;
+    writer = table.new Writer();
+    int rowCount = 140_000;
+    for (int file = 0; file < 10; file++) {
+      writer.appendBatch(
+          null,
+          LongStream.range((long) file * rowCount / 10, (file + 1L) * rowCount / 10)
+              .mapToObj(id ->
+                  "{\"tenant_id\": %d, \"id\": %d, \"tags\": [%s]}"
+                      .formatted(
+                          -id,
+                          id,
+                          id % 3 == 0 ? "" : "\"" + "x".repeat((int) id % 50) + "\", null"))
+              .collect(Collectors.joining()));
+    }
+    assertThat(writer.maintainer.rewriteFiles()).isTrue();
+    assertThat(table.readIds())
+        .isEqualTo(LongStream.range(0, rowCount).boxed().toList().reversed());
   }
 
   @Test

@@ -144,7 +144,7 @@ final class FileRewriter implements AutoCloseable {
 
   private void writeOutput() {
     if (!chunks.isEmpty()) {
-      outputs.add(DataFileWriter.encodeFile(table, chunks).storeFile(store, metadata));
+      outputs.add(DataFileWriter.encodeFile(table, chunks, true).storeFile(store, metadata));
       chunks.clear();
       chunkBytes = 0;
       rowMemory.close();

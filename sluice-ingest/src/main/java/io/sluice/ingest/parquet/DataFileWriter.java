@@ -1,8 +1,10 @@
 package io.sluice.ingest.parquet;
 
+import io.airlift.compress.v3.Compressor;
+import io.airlift.compress.v3.snappy.SnappyJavaCompressor;
 import io.airlift.compress.v3.zstd.ZstdJavaCompressor;
+import io.sluice.columnar.FlatVector;
 import io.sluice.ingest.file.FileStore;
-import io.sluice.ingest.parquet.RowOrder.RowReference;
 import io.sluice.ingest.row.RowChunk;
 import io.sluice.ingest.table.TableDefinition;
 import io.sluice.ingest.table.TableFormat;
@@ -37,12 +39,19 @@ public final class DataFileWriter {
   private static final int ROW_GROUP_ROW_COUNT = 128 << 10;
   private static final int PAGE_BYTES = 256 << 10;
 
+  /** The library drops a dictionary that has not paid off by the end of the first page. */
+  private static final int PAGE_ROW_COUNT = 8192;
+
+  /** Each column is written for this many rows in turn. Pages end only between such blocks. */
+  private static final int BLOCK_ROW_COUNT = 256;
+
   private static final ParquetProperties PROPERTIES =
       ParquetProperties.builder()
           .withPageSize(PAGE_BYTES)
           .withDictionaryPageSize(PAGE_BYTES)
-          .withMinRowCountForPageSizeCheck(1)
-          .withMaxRowCountForPageSizeCheck(1000)
+          .withPageRowCountLimit(PAGE_ROW_COUNT)
+          .withMinRowCountForPageSizeCheck(BLOCK_ROW_COUNT)
+          .estimateRowCountForPageSizeCheck(false)
           .withStatisticsTruncateLength(FileMetrics.MAX_BOUND_LENGTH)
           .withSizeStatisticsEnabled(false)
           .build();
@@ -72,20 +81,30 @@ public final class DataFileWriter {
 
   private DataFileWriter() {}
 
-  /** Encodes {@code chunks}, which have at least one row. */
-  public static EncodedFile encodeFile(TableDefinition table, List<RowChunk> chunks) {
-    List<RowReference> rows = RowOrder.sortRows(table, chunks);
+  /**
+   * Encodes {@code chunks}, which have at least one row.
+   *
+   * @param isCompacted whether the file will last, so that its size counts for more than the time
+   */
+  public static EncodedFile encodeFile(
+      TableDefinition table, List<RowChunk> chunks, boolean isCompacted) {
+    FlatVector[] columns = RowOrder.sortRows(table, chunks);
+    int rowCount = columns[0].getRowCount();
     MessageType schema =
         new MessageType(
             "table", table.columns().stream().map(ParquetColumns::describeColumn).toList());
     MemoryFile output = new MemoryFile();
+    PageCompressor compressor =
+        isCompacted
+            ? new PageCompressor(new ZstdJavaCompressor(), CompressionCodecName.ZSTD)
+            : new PageCompressor(new SnappyJavaCompressor(), CompressionCodecName.SNAPPY);
     try (ParquetFileWriter writer =
         new ParquetFileWriter(
             output, schema, ParquetFileWriter.Mode.CREATE, 0, 0, null, PROPERTIES)) {
       writer.start();
-      for (int start = 0; start < rows.size(); start += ROW_GROUP_ROW_COUNT) {
-        int end = Math.min(rows.size(), start + ROW_GROUP_ROW_COUNT);
-        writeRowGroup(table, schema, rows.subList(start, end), writer);
+      for (int start = 0; start < rowCount; start += ROW_GROUP_ROW_COUNT) {
+        int end = Math.min(rowCount, start + ROW_GROUP_ROW_COUNT);
+        writeRowGroup(table, schema, columns, start, end, compressor, writer);
       }
       writer.end(Map.of());
       return new EncodedFile(
@@ -97,11 +116,17 @@ public final class DataFileWriter {
   }
 
   private static void writeRowGroup(
-      TableDefinition table, MessageType schema, List<RowReference> rows, ParquetFileWriter writer)
+      TableDefinition table,
+      MessageType schema,
+      FlatVector[] columns,
+      int startRow,
+      int endRow,
+      PageCompressor compressor,
+      ParquetFileWriter writer)
       throws IOException {
     try (ColumnChunkPageWriteStore pages =
             new ColumnChunkPageWriteStore(
-                new PageCompressor(),
+                compressor,
                 schema,
                 PROPERTIES.getAllocator(),
                 PROPERTIES.getColumnIndexTruncateLength(),
@@ -115,13 +140,18 @@ public final class DataFileWriter {
             return ParquetColumns.createWriter(
                 table.columns().get(index), leaf.getPrimitiveType(), store.getColumnWriter(leaf));
           });
-      for (RowReference row : rows) {
+      for (int start = startRow; start < endRow; start += BLOCK_ROW_COUNT) {
+        int end = Math.min(endRow, start + BLOCK_ROW_COUNT);
         for (int index = 0; index < writers.length; index++) {
-          writers[index].writeRow(row.columns()[index], row.row());
+          for (int row = start; row < end; row++) {
+            writers[index].writeRow(columns[index], row);
+          }
         }
-        store.endRecord();
+        for (int row = start; row < end; row++) {
+          store.endRecord();
+        }
       }
-      writer.startBlock(rows.size());
+      writer.startBlock(endRow - startRow);
       store.flush();
       pages.flushToFileWriter(writer);
       writer.endBlock();
@@ -129,9 +159,8 @@ public final class DataFileWriter {
   }
 
   /** The library's own codecs need Hadoop and native libraries. */
-  private static final class PageCompressor implements BytesInputCompressor {
-    private final ZstdJavaCompressor compressor = new ZstdJavaCompressor();
-
+  private record PageCompressor(Compressor compressor, CompressionCodecName codec)
+      implements BytesInputCompressor {
     @Override
     public BytesInput compress(BytesInput page) throws IOException {
       ByteArrayOutputStream buffer = new ByteArrayOutputStream(Math.toIntExact(page.size()));
@@ -144,7 +173,7 @@ public final class DataFileWriter {
 
     @Override
     public CompressionCodecName getCodecName() {
-      return CompressionCodecName.ZSTD;
+      return codec;
     }
 
     @Override

@@ -6,64 +6,73 @@ import io.sluice.columnar.Int128Vector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.ingest.row.RowChunk;
 import io.sluice.ingest.table.TableDefinition;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /** Orders rows by tenant and time, with NULLs first. */
 final class RowOrder {
-  /** One row of a chunk. */
-  record RowReference(FlatVector[] columns, int row) {}
-
   private RowOrder() {}
 
-  static List<RowReference> sortRows(TableDefinition table, List<RowChunk> chunks) {
-    List<RowReference> rows =
-        new ArrayList<>(chunks.stream().mapToInt(RowChunk::getRowCount).sum());
-    for (RowChunk chunk : chunks) {
-      for (int row = 0; row < chunk.getRowCount(); row++) {
-        rows.add(new RowReference(chunk.columns(), row));
-      }
+  /**
+   * Returns the sorted rows as one vector for each column. One is copied at a time, in the cache.
+   */
+  static FlatVector[] sortRows(TableDefinition table, List<RowChunk> chunks) {
+    int[] order = computeOrder(table, chunks);
+    FlatVector[] columns = new FlatVector[table.columns().size()];
+    for (int index = 0; index < columns.length; index++) {
+      FlatVector unsorted = concatenateColumn(chunks, index);
+      columns[index] = unsorted.getLayout().createVector();
+      columns[index].appendRows(unsorted, order, 0, order.length);
     }
-    int[] keys =
-        IntStream.of(table.tenantIndex(), table.timeIndex()).filter(index -> index >= 0).toArray();
-    rows.sort((left, right) -> {
-      int order = 0;
-      for (int index = 0; order == 0 && index < keys.length; index++) {
-        int key = keys[index];
-        order = compareValues(left.columns[key], left.row, right.columns[key], right.row);
-      }
-      return order;
-    });
-    return rows;
+    return columns;
   }
 
-  private static int compareValues(FlatVector left, int leftRow, FlatVector right, int rightRow) {
-    if (left.isNull(leftRow) || right.isNull(rightRow)) {
-      return Boolean.compare(right.isNull(rightRow), left.isNull(leftRow));
+  private static int[] computeOrder(TableDefinition table, List<RowChunk> chunks) {
+    FlatVector[] keys =
+        IntStream.of(table.tenantIndex(), table.timeIndex())
+            .filter(index -> index >= 0)
+            .mapToObj(index -> concatenateColumn(chunks, index))
+            .toArray(FlatVector[]::new);
+    Integer[] rows = new Integer[chunks.stream().mapToInt(RowChunk::getRowCount).sum()];
+    Arrays.setAll(rows, row -> row);
+    Arrays.sort(
+        rows,
+        (left, right) -> {
+          int order = 0;
+          for (int index = 0; order == 0 && index < keys.length; index++) {
+            order = compareRows(keys[index], left, right);
+          }
+          return order;
+        });
+    return Arrays.stream(rows).mapToInt(Integer::intValue).toArray();
+  }
+
+  private static FlatVector concatenateColumn(List<RowChunk> chunks, int index) {
+    return FlatVector.concatenateVectors(
+        chunks.stream().map(chunk -> chunk.columns()[index]).toList());
+  }
+
+  private static int compareRows(FlatVector key, int left, int right) {
+    if (key.isNull(left) || key.isNull(right)) {
+      return Boolean.compare(key.isNull(right), key.isNull(left));
     }
-    return switch (left) {
-      case Int64Vector longs ->
-          Long.compare(longs.getLong(leftRow), ((Int64Vector) right).getLong(rightRow));
+    return switch (key) {
+      case Int64Vector longs -> Long.compare(longs.getLong(left), longs.getLong(right));
       case Int128Vector words -> {
-        Int128Vector others = (Int128Vector) right;
-        int order =
-            Long.compareUnsigned(words.getHighWords()[leftRow], others.getHighWords()[rightRow]);
+        int order = Long.compareUnsigned(words.getHighWords()[left], words.getHighWords()[right]);
         yield order != 0
             ? order
-            : Long.compareUnsigned(words.getLowWords()[leftRow], others.getLowWords()[rightRow]);
+            : Long.compareUnsigned(words.getLowWords()[left], words.getLowWords()[right]);
       }
-      case BytesVector strings -> {
-        BytesVector others = (BytesVector) right;
-        yield Arrays.compareUnsigned(
-            strings.getData(),
-            strings.getOffset(leftRow),
-            strings.getOffset(leftRow + 1),
-            others.getData(),
-            others.getOffset(rightRow),
-            others.getOffset(rightRow + 1));
-      }
+      case BytesVector strings ->
+          Arrays.compareUnsigned(
+              strings.getData(),
+              strings.getOffset(left),
+              strings.getOffset(left + 1),
+              strings.getData(),
+              strings.getOffset(right),
+              strings.getOffset(right + 1));
     };
   }
 }

@@ -11,6 +11,7 @@ import java.io.Reader;
 import java.io.StringWriter;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
@@ -20,6 +21,7 @@ import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.exc.StreamConstraintsException;
 import tools.jackson.core.exc.StreamReadException;
+import tools.jackson.core.io.SerializedString;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.json.JsonReadFeature;
 
@@ -40,9 +42,24 @@ final class JsonRowReader {
   private final JsonParser parser;
   private final RowCollector rows;
 
+  private final SerializedString[] columnNames;
+
+  /** The column that each member had in the previous row, whose name is matched without a hash. */
+  private final SerializedString[] memberNames;
+
+  private final int[] memberColumns;
+
   private JsonRowReader(JsonParser parser, RowCollector rows) {
     this.parser = parser;
     this.rows = rows;
+    this.columnNames =
+        rows.getTable().columns().stream()
+            .map(column -> new SerializedString(column.getName()))
+            .toArray(SerializedString[]::new);
+    // A member beyond the count of columns repeats one, which ends the batch.
+    this.memberColumns = new int[columnNames.length + 1];
+    this.memberNames = new SerializedString[memberColumns.length];
+    Arrays.fill(memberNames, columnNames[0]);
   }
 
   static void readRows(Reader input, RowCollector rows) {
@@ -87,17 +104,32 @@ final class JsonRowReader {
           SqlState.INVALID_TEXT_REPRESENTATION,
           "a row must be a JSON object, not " + RowCollector.abbreviateText(copyDocument()));
     }
-    for (String name = parser.nextName(); name != null; name = parser.nextName()) {
-      int index = rows.resolveColumn(name);
-      rows.selectColumn(index);
-      DataType type = rows.getType(index);
-      if (parser.nextToken() == JsonToken.VALUE_NUMBER_INT && fitsInteger(type)) {
+    for (int member = 0; selectNextColumn(member); member++) {
+      DataType type = rows.getType(memberColumns[member]);
+      JsonToken token = parser.nextToken();
+      if (token == JsonToken.VALUE_NUMBER_INT && fitsInteger(type)) {
         rows.appendLong(parser.getLongValue());
-      } else {
+      } else if (token != JsonToken.VALUE_STRING
+          || type.kind() != TypeKind.TEXT
+          || !rows.tryAppendAscii(
+              parser.getStringCharacters(), parser.getStringOffset(), parser.getStringLength())) {
         rows.appendValue(readValue(type));
       }
     }
     rows.endRow();
+  }
+
+  /** Reads the name of the row's next member, or returns false at the end of the row. */
+  private boolean selectNextColumn(int member) {
+    if (!parser.nextName(memberNames[member])) {
+      if (parser.currentToken() != JsonToken.PROPERTY_NAME) {
+        return false;
+      }
+      memberColumns[member] = rows.resolveColumn(parser.currentName());
+      memberNames[member] = columnNames[memberColumns[member]];
+    }
+    rows.selectColumn(memberColumns[member]);
+    return true;
   }
 
   private boolean fitsInteger(DataType type) {

@@ -1,6 +1,7 @@
 package io.sluice.ingest.row;
 
 import io.sluice.columnar.Batch;
+import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
@@ -143,6 +144,25 @@ public final class RowCollector {
 
   void appendText(String text) {
     vectors[columnIndex].appendValue(parser.parseValue(types[columnIndex], text));
+  }
+
+  /** Appends to a text column without a string, unless the text needs checks or encoding. */
+  boolean tryAppendAscii(char[] text, int offset, int length) {
+    if (length > ValueParser.MAX_TEXT_LENGTH) {
+      return false;
+    }
+    BytesVector strings = (BytesVector) vectors[columnIndex];
+    byte[] data = strings.reserveData(length);
+    int start = strings.getDataLength();
+    for (int index = 0; index < length; index++) {
+      char character = text[offset + index];
+      if (character == 0 || character > Byte.MAX_VALUE) {
+        return false;
+      }
+      data[start + index] = (byte) character;
+    }
+    strings.appendReserved(length);
+    return true;
   }
 
   /** Appends a value that is valid for the column's type. */
