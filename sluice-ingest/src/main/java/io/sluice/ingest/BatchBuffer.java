@@ -19,7 +19,9 @@ import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
  */
 public final class BatchBuffer implements MemoryBudget, AutoCloseable {
   /** The content, and an estimate of its rows while they are sorted and encoded. */
-  static final int BYTES_PER_CONTENT_BYTE = 3;
+  private static final int BYTES_PER_CONTENT_BYTE = 3;
+
+  private static final int MAX_CONTENT_BYTES = 64 << 20;
 
   /** The request's own objects, and the headers of its vectors. */
   private static final int OVERHEAD_BYTES = 4096;
@@ -31,35 +33,52 @@ public final class BatchBuffer implements MemoryBudget, AutoCloseable {
   private final long maxUsedBytes;
   private byte[] content = new byte[0];
   private int length;
+  private int expectedLength;
   private long usedBytes = OVERHEAD_BYTES;
   private long reservedBytes;
 
-  BatchBuffer(MemoryBudget budget, int maxContentBytes, long maxUsedBytes) {
+  /**
+   * Creates an empty batch.
+   *
+   * @param budget throws 53000 during an overload
+   * @param shareBytes what {@code budget} grants when it is unused, from which the limits follow
+   */
+  public BatchBuffer(MemoryBudget budget, long shareBytes) {
     this.budget = budget;
-    this.maxContentBytes = maxContentBytes;
-    this.maxUsedBytes = maxUsedBytes;
+    this.maxContentBytes =
+        Math.clamp(shareBytes / 2 / BYTES_PER_CONTENT_BYTE, 0, MAX_CONTENT_BYTES);
+    this.maxUsedBytes = shareBytes * 3 / 4;
   }
 
-  /** Makes room for {@code byteCount} bytes in all. Throws 54000, or 53000 during an overload. */
-  public void ensureCapacity(long byteCount) {
-    if (byteCount > maxContentBytes) {
-      throw new QueryException(
-          SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "a batch has more than max_batch_bytes=%d; send it in parts".formatted(maxContentBytes));
-    } else if (byteCount > content.length) {
-      int capacity = Math.clamp(content.length * 3L / 2, (int) byteCount, maxContentBytes);
+  /**
+   * Throws like {@link #appendBytes} if a content of {@code byteCount} would not fit now. It keeps
+   * no reservation, so a client cannot hold memory by announcing what it never sends.
+   */
+  public void expectContent(long byteCount) {
+    checkLength(byteCount);
+    budget.reserve(BYTES_PER_CONTENT_BYTE * byteCount);
+    budget.release(BYTES_PER_CONTENT_BYTE * byteCount);
+    expectedLength = (int) byteCount;
+  }
+
+  /** Appends the remaining {@code bytes}. Throws 54000, or 53000 during an overload. */
+  public void appendBytes(ByteBuffer bytes) {
+    int count = bytes.remaining();
+    checkLength((long) length + count);
+    int newLength = length + count;
+    if (newLength > content.length) {
+      int capacity =
+          Math.clamp(
+              2L * content.length,
+              newLength,
+              newLength <= expectedLength ? expectedLength : maxContentBytes);
+      // The part for the rows also covers the old array while it is copied.
       raiseReservation(OVERHEAD_BYTES + (long) BYTES_PER_CONTENT_BYTE * capacity);
       reserve(capacity - content.length);
       content = Arrays.copyOf(content, capacity);
     }
-  }
-
-  /** Appends the remaining {@code bytes}, or throws like {@link #ensureCapacity}. */
-  public void appendBytes(ByteBuffer bytes) {
-    int count = bytes.remaining();
-    ensureCapacity((long) length + count);
     bytes.get(content, length, count);
-    length += count;
+    length = newLength;
   }
 
   @Override
@@ -127,6 +146,14 @@ public final class BatchBuffer implements MemoryBudget, AutoCloseable {
     if (reservedBytes > usedBytes) {
       budget.release(reservedBytes - usedBytes);
       reservedBytes = usedBytes;
+    }
+  }
+
+  private void checkLength(long byteCount) {
+    if (byteCount > maxContentBytes) {
+      throw new QueryException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a batch has more than max_batch_bytes=%d; send it in parts".formatted(maxContentBytes));
     }
   }
 

@@ -39,7 +39,6 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,16 +50,12 @@ public final class IngestService implements AutoCloseable {
   /** The time from the end of a request's content to its reply, at most. */
   private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(30);
 
-  private static final int MAX_BATCH_BYTES = 64 << 20;
   private static final long MAX_REWRITE_BYTES = 2L << 30;
   private static final int LOADING_THREAD_COUNT = 4;
   private static final int MAX_CLEANUP_TASK_COUNT = 1024;
 
-  /** No user or tenant has this name. */
-  private static final String SERVICE_OWNER = "";
-
   private final IngestConfig config;
-  private final Function<String, MemoryBudget> budgets;
+  private final MemoryBudget memory;
   private final Consumer<String> commitListener;
   private final BatchParser parser;
   private final DataLocations locations;
@@ -101,17 +96,16 @@ public final class IngestService implements AutoCloseable {
   /**
    * Creates the service, and starts the maintenance of its tables.
    *
-   * @param budgets creates a thread-safe account of an owner within the configured memory. It
-   *     throws 53000 if that is full
+   * @param memory is thread-safe, serves keys and maintenance, and throws 53000 if it is full
    * @param commitListener receives the name of a table that has a new snapshot, and must not block
    */
   public IngestService(
       IngestConfig config,
-      Function<String, MemoryBudget> budgets,
+      MemoryBudget memory,
       TransientMemory footerMemory,
       Consumer<String> commitListener) {
     this.config = config;
-    this.budgets = budgets;
+    this.memory = memory;
     this.commitListener = commitListener;
     this.parser = new BatchParser(footerMemory);
     this.parsingExecutor = createPool("parse", config.threadCount());
@@ -119,7 +113,7 @@ public final class IngestService implements AutoCloseable {
         new DataLocations(
             config.dataLocation(), config.schemaLocations(), config.s3(), this::scheduleCleanup);
     this.io = new IcebergFileIo(locations.getFiles());
-    budgets.apply(SERVICE_OWNER).reserve(IcebergFileIo.CACHE_BYTES);
+    memory.reserve(IcebergFileIo.CACHE_BYTES);
     this.maintenance =
         new MaintenanceScheduler(
             locations,
@@ -128,22 +122,12 @@ public final class IngestService implements AutoCloseable {
                 UUID.randomUUID().toString(),
                 config.tenantColumn(),
                 locations.getFiles(),
-                budgets.apply(SERVICE_OWNER),
+                memory,
                 Math.min(config.memoryBytes() / 3, MAX_REWRITE_BYTES),
                 footerMemory,
                 InstantSource.system(),
                 commitListener),
             createThreadFactory("maintenance"));
-  }
-
-  /** Returns an empty buffer whose memory counts for {@code owner}, a tenant or a user. */
-  public BatchBuffer createBuffer(String owner) {
-    long maxUsedBytes = config.memoryBytes() * 3 / 4;
-    return new BatchBuffer(
-        budgets.apply(owner),
-        Math.clamp(
-            config.memoryBytes() / 2 / BatchBuffer.BYTES_PER_CONTENT_BYTE, 0, MAX_BATCH_BYTES),
-        maxUsedBytes);
   }
 
   /** Returns the current number of columns of a table that {@code tenant} may write. */
@@ -259,13 +243,13 @@ public final class IngestService implements AutoCloseable {
 
   private List<RowChunk> parseRows(
       TableDefinition table, AppendRequest request, BatchBuffer buffer) {
-    ScopedBudget memory = new ScopedBudget(buffer);
+    ScopedBudget rowMemory = new ScopedBudget(buffer);
     try {
-      RowCollector rows = new RowCollector(table, request.tenant(), request.zone(), memory);
+      RowCollector rows = new RowCollector(table, request.tenant(), request.zone(), rowMemory);
       parser.parseRows(request.format(), buffer.getContent(), buffer.getLength(), rows);
       return rows.finishRows();
     } catch (RuntimeException failure) {
-      memory.close();
+      rowMemory.close();
       throw failure;
     }
   }
@@ -297,7 +281,7 @@ public final class IngestService implements AutoCloseable {
   private TableAppender createAppender(String name) {
     return new TableAppender(
         getCommitter(name),
-        new KeyIndex(budgets.apply(SERVICE_OWNER)),
+        new KeyIndex(memory),
         config.tenantColumn(),
         commitExecutor,
         InstantSource.system(),

@@ -101,7 +101,7 @@ final class TestTable {
         rows.finishRows(),
         key == null ? null : KeyRecord.Key.hashKey(null, key),
         KeyRecord.hashContent("", content, content.length),
-        new BatchBuffer(UNLIMITED, 0, 0),
+        new BatchBuffer(UNLIMITED, 0),
         new CompletableFuture<>());
   }
 

@@ -60,7 +60,12 @@ public final class ClientMemory {
   }
 
   public Account createAccount(String owner) {
-    return new Account(owner);
+    return new Account(owner, OWNER_BYTES_PER_FREE_BYTE);
+  }
+
+  /** Creates an account that refuses to grow once its owner holds as much as remains free. */
+  public Account createHalfAccount(String owner) {
+    return new Account(owner, 1);
   }
 
   public synchronized long getReservedBytes() {
@@ -69,13 +74,16 @@ public final class ClientMemory {
 
   /** The bytes of one result or object. It holds the larger of its used bytes and its minimum. */
   public final class Account {
-    // All fields are guarded by the enclosing object.
+    private final int bytesPerFreeByte;
+
+    // All other fields are guarded by the enclosing object.
     private String owner;
     private long usedBytes;
     private long minimumBytes;
     private long chargedBytes;
 
-    private Account(String owner) {
+    private Account(String owner, int bytesPerFreeByte) {
+      this.bytesPerFreeByte = bytesPerFreeByte;
       this.owner = owner;
     }
 
@@ -128,8 +136,8 @@ public final class ClientMemory {
             owner,
             addedBytes,
             targetBytes <= SMALL_ACCOUNT_BYTES
-                ? SMALL_OWNER_BYTES_PER_FREE_BYTE
-                : OWNER_BYTES_PER_FREE_BYTE);
+                ? SMALL_OWNER_BYTES_PER_FREE_BYTE / OWNER_BYTES_PER_FREE_BYTE * bytesPerFreeByte
+                : bytesPerFreeByte);
         chargedBytes = targetBytes;
       }
     }

@@ -43,7 +43,7 @@ final class RowUpload {
   private final BatchBuffer buffer;
   private final boolean awaitsVisibility;
 
-  /** Checks {@code head}, for which {@link #matchesUri} holds, and reserves its content. */
+  /** Checks {@code head}, for which {@link #matchesUri} holds, and the size of its content. */
   RowUpload(HttpRequest head, User user, @Nullable IngestGateway optionalGateway) {
     try {
       this.gateway = IngestGateway.requireAccess(optionalGateway, user);
@@ -62,8 +62,8 @@ final class RowUpload {
               findKey(head),
               user.tenant(),
               ZoneOffset.UTC);
-      this.buffer = gateway.getService().createBuffer(user.getMemoryOwner());
-      buffer.ensureCapacity(HttpUtil.getContentLength(head, 0L));
+      this.buffer = gateway.createBuffer(user);
+      buffer.expectContent(HttpUtil.getContentLength(head, 0L));
     } catch (QueryException error) {
       throw createRefusal(error);
     }

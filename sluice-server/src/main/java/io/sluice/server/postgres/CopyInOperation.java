@@ -59,7 +59,8 @@ final class CopyInOperation implements Operation {
                   copy.columnNames().isEmpty() ? columnCount : copy.columnNames().size(),
                   !copy.options().format().isTextual());
               session.writer.socket().flushOutput();
-              BatchBuffer created = gateway.getService().createBuffer(session.getMemoryOwner());
+              BatchBuffer created =
+                  gateway.createBuffer(session.transaction.getSettings().getUser());
               buffer = created;
               return () -> receiveData(created);
             });

@@ -4,6 +4,7 @@ import io.sluice.cluster.api.ClientMemory;
 import io.sluice.cluster.api.NodeMonitor.Metric;
 import io.sluice.cluster.api.QueryService;
 import io.sluice.cluster.api.SessionState;
+import io.sluice.ingest.BatchBuffer;
 import io.sluice.ingest.IngestConfig;
 import io.sluice.ingest.IngestService;
 import io.sluice.ingest.table.DataLocations;
@@ -27,7 +28,11 @@ public final class IngestGateway implements AutoCloseable {
   private static final int POOL_DIVISOR = 4;
   private static final int THREAD_DIVISOR = 4;
 
+  /** No user or tenant has this name. */
+  private static final String SERVICE_OWNER = "";
+
   private final IngestService service;
+  private final long memoryBytes;
   private final QueryService queries;
   private final ClientMemory memory;
   private final CatalogSettings schemas;
@@ -35,7 +40,7 @@ public final class IngestGateway implements AutoCloseable {
 
   public IngestGateway(NodeOptions options, MemoryPool pool, QueryService queries) {
     CommonOptions common = options.common;
-    long memoryBytes = pool.getCapacityBytes() / POOL_DIVISOR;
+    this.memoryBytes = pool.getCapacityBytes() / POOL_DIVISOR;
     this.queries = queries;
     this.memory = new ClientMemory("batches that await their commit", memoryBytes, pool);
     this.schemas = new CatalogSettings(Set.of(), Map.of(), common.schemaLocations.keySet());
@@ -49,7 +54,7 @@ public final class IngestGateway implements AutoCloseable {
                 common.tenantColumn,
                 Math.ceilDiv(options.threadCount, THREAD_DIVISOR),
                 memoryBytes),
-            this::createBudget,
+            createBudget(memory.createAccount(SERVICE_OWNER)),
             new TransientMemory(pool, null),
             queries::announceCommit);
   }
@@ -70,6 +75,13 @@ public final class IngestGateway implements AutoCloseable {
 
   public IngestService getService() {
     return service;
+  }
+
+  /** Returns an empty batch. A tenant's batches take at most half of what the others leave. */
+  public BatchBuffer createBuffer(User user) {
+    return user.tenant() == null
+        ? new BatchBuffer(createBudget(memory.createAccount(user.name())), memoryBytes)
+        : new BatchBuffer(createBudget(memory.createHalfAccount(user.tenant())), memoryBytes / 2);
   }
 
   /** Qualifies a name without a schema with the first one of the session's search path. */
@@ -121,8 +133,7 @@ public final class IngestGateway implements AutoCloseable {
   }
 
   /** A batch that does not fit now can be sent again, so its error is a retryable one. */
-  private MemoryBudget createBudget(String owner) {
-    ClientMemory.Account account = memory.createAccount(owner);
+  private static MemoryBudget createBudget(ClientMemory.Account account) {
     return new MemoryBudget() {
       @Override
       public void reserve(long bytes) {

@@ -106,12 +106,13 @@ class IngestionTest {
     createTable(directory, "overloaded");
     List<Socket> sockets = new ArrayList<>();
     assertThat(announceBody(sockets, 100_000_000)).contains(" 413 ");
-    List<String> statuses = new ArrayList<>();
     for (int count = 0; count < 5; count++) {
-      statuses.add(announceBody(sockets, 5_000_000));
+      assertThat(announceBody(sockets, 5_000_000)).contains(" 100 ");
     }
-    assertThat(statuses.getFirst()).contains(" 100 ");
-    assertThat(statuses.getLast()).contains(" 429 ");
+    sockets.get(1).getOutputStream().write(new byte[4_999_999]);
+    sockets.get(2).getOutputStream().write(new byte[4_999_999]);
+    waitUntilMemoryMatches("3\\d{7}");
+    assertThat(announceBody(sockets, 5_000_000)).contains(" 429 ");
     for (Socket socket : sockets) {
       socket.close();
     }
@@ -266,9 +267,13 @@ class IngestionTest {
 
   /** The cache of metadata files and the indexes of keys keep a little over 1 MB. */
   private static void waitUntilMemoryIsReleased() throws Exception {
+    waitUntilMemoryMatches("1[01]\\d{5}");
+  }
+
+  private static void waitUntilMemoryMatches(String pattern) throws Exception {
     while (!sendRequest(HttpRequest.newBuilder(createUri("/metrics")))
         .body()
-        .matches("(?s).*\nsluice_ingest_memory_bytes 1[01]\\d{5}\n.*")) {
+        .matches("(?s).*\nsluice_ingest_memory_bytes " + pattern + "\n.*")) {
       Thread.sleep(20);
     }
   }
