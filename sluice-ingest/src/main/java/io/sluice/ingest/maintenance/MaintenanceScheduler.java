@@ -2,6 +2,7 @@ package io.sluice.ingest.maintenance;
 
 import io.sluice.ingest.commit.TableCommitter;
 import io.sluice.ingest.table.DataLocations;
+import io.sluice.runtime.error.BackgroundFailures;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -51,9 +52,15 @@ public final class MaintenanceScheduler implements AutoCloseable {
     this.context = context;
     this.executor = Executors.newSingleThreadScheduledExecutor(threadFactory);
     executor.scheduleWithFixedDelay(
-        this::listTables, 0, LISTING_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
+        () -> BackgroundFailures.runAction(this::listTables),
+        0,
+        LISTING_INTERVAL.toNanos(),
+        TimeUnit.NANOSECONDS);
     executor.scheduleWithFixedDelay(
-        this::runDueSteps, 0, TICK_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
+        () -> BackgroundFailures.runAction(this::runDueSteps),
+        0,
+        TICK_INTERVAL.toNanos(),
+        TimeUnit.NANOSECONDS);
   }
 
   /** Notes that this coordinator has appended to a table. Any thread may call this. */
