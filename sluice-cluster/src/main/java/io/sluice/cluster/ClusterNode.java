@@ -6,6 +6,7 @@ import io.sluice.cluster.api.NodeMonitor;
 import io.sluice.cluster.api.QueryService;
 import io.sluice.cluster.balance.PlacementMapFile;
 import io.sluice.cluster.balance.UpgradeHalves;
+import io.sluice.cluster.cache.Announcer;
 import io.sluice.cluster.cache.CacheAgent;
 import io.sluice.cluster.cache.ExtractService;
 import io.sluice.cluster.cache.FragmentAnnouncer;
@@ -117,7 +118,12 @@ public final class ClusterNode implements AutoCloseable {
                 ::getAddresses,
             this::measureProcess,
             new SecureRandom().nextLong());
-    Catalog catalog = config.role().isCoordinator() ? openCatalog(storage, eventLoop) : null;
+    PublishedCatalog published =
+        config.role().isCoordinator() ? openCatalog(storage, eventLoop) : null;
+    Catalog catalog =
+        published != null && storage.findStoreRoot() instanceof StoreRoot root
+            ? followStore(published, root, eventLoop)
+            : published;
 
     DiskTemporaryStorage spillStorage =
         new DiskTemporaryStorage(config.stateDirectory().resolve("spill"));
@@ -146,7 +152,16 @@ public final class ClusterNode implements AutoCloseable {
         new PlacementMapFile(config.stateDirectory().resolve("placement-map"));
     node.restoreMap(
         mapFile.readMap(), map -> backgroundExecutor.execute(() -> mapFile.writeMap(map)));
-    if (catalog instanceof PublishedCatalog published) {
+    if (workerRuntime != null && storage.getTableReader() instanceof SegmentReader reader) {
+      Announcer.registerReader(runtime, node.getRemoteCalls(), reader);
+    }
+    if (published != null && catalog instanceof IndexedCatalog indexed) {
+      Announcer announcer =
+          new Announcer(runtime, node.getRemoteCalls(), published, node::getClusterView);
+      closeActions.push(announcer::close);
+      announcer.startAnnouncing();
+      indexed.setAnnouncer(commits -> announcer.sendAnnouncements(commits).join());
+    } else if (published != null) {
       HintSender hintSender = new HintSender(runtime, published, node::getClusterView);
       closeActions.push(hintSender::close);
       hintSender.startSending();
@@ -310,14 +325,14 @@ public final class ClusterNode implements AutoCloseable {
     return executor;
   }
 
-  private Catalog openCatalog(Storage storage, Timer timer) {
+  private PublishedCatalog openCatalog(Storage storage, Timer timer) {
     RefreshingCatalog catalog = storage.openCatalog(config.tenantColumn(), config.design());
     closeActions.push(catalog::close);
     catalog.startRefreshing(config.refreshSchedule(), timer);
-    StoreRoot root = storage.findStoreRoot();
-    if (root == null) {
-      return new PublishedCatalog(catalog, Clock.SYSTEM);
-    }
+    return new PublishedCatalog(catalog, Clock.SYSTEM);
+  }
+
+  private IndexedCatalog followStore(Catalog catalog, StoreRoot root, Timer timer) {
 
     IndexedCatalog indexed = new IndexedCatalog(catalog, root);
     closeActions.push(indexed::close);

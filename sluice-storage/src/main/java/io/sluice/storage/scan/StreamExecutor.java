@@ -82,7 +82,7 @@ public final class StreamExecutor {
   }
 
   /** Returns the executor of a new scan, which may turn out to be large at any step. */
-  IoExecutor openScan(boolean isRemote, BooleanSupplier isLarge) {
+  public IoExecutor openScan(boolean isRemote, BooleanSupplier isLarge) {
     long scanNumber = scanCount.incrementAndGet();
     return new IoExecutor() {
       @Override

@@ -74,6 +74,12 @@ public record TableLayout(
     return getColumn(columnIndex).type();
   }
 
+  /** Returns whether {@link #getColumnIndex} finds {@code column}, which is not derived. */
+  public boolean hasColumn(Column column) {
+    return columns.stream()
+        .anyMatch(each -> each.name().equals(column.name()) && each.type().equals(column.type()));
+  }
+
   /** Returns the position of {@code column}, which a plan took from a snapshot of this table. */
   public int getColumnIndex(Column column) {
     if (column.path() != null) {

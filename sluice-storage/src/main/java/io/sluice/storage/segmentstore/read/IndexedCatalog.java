@@ -32,8 +32,10 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -60,6 +62,7 @@ public final class IndexedCatalog implements Catalog, AutoCloseable {
   private final Map<String, TableFollower> followersByTable = new ConcurrentHashMap<>();
   private volatile Map<Value, Integer> rangeCounts = Map.of();
   private volatile boolean isClosed;
+  private volatile Consumer<List<Announcement>> announcer = _ -> {};
   private long pollCount;
   private boolean isFailing;
 
@@ -69,6 +72,13 @@ public final class IndexedCatalog implements Catalog, AutoCloseable {
     Collection<TableFollower> followers = followersByTable.values();
     source.trustDecodedParts(
         partId -> followers.stream().anyMatch(follower -> follower.containsPart(partId)));
+  }
+
+  /**
+   * Makes the follower pass new versions to {@code blockingAnnouncer} before any split names them.
+   */
+  public void setAnnouncer(Consumer<List<Announcement>> blockingAnnouncer) {
+    announcer = blockingAnnouncer;
   }
 
   /** Reads all logs, which blocks, and then keeps reading them on {@code executor}. */
@@ -121,6 +131,11 @@ public final class IndexedCatalog implements Catalog, AutoCloseable {
           .forEach(_ -> {});
       // The map that is read afterwards has the partitions of all the logs' sections.
       Versioned<PartitionMap> map = generation.getMapLog().readLatest();
+      List<Announcement> commits =
+          due.stream().flatMap(follower -> Stream.ofNullable(follower.findCommit())).toList();
+      if (!commits.isEmpty()) {
+        announcer.accept(commits);
+      }
       due.forEach(follower -> follower.followLog(map));
       rangeCounts =
           map.state().listSeparateTenants().stream()

@@ -88,6 +88,17 @@ final class PartitionViews {
     this.executor = executor;
   }
 
+  /** Reads a table's log up to {@code version}. */
+  CompletableFuture<?> readTable(long tableId, long version) {
+    tableIds.add(tableId);
+    ManifestLog<?, ?> log = generation.getTableLog(tableId);
+    return startRead(
+        new MinVersion(log, version),
+        () -> {
+          var _ = log.readAtLeast(version);
+        });
+  }
+
   /** Returns the partitions, or null until they are planned. It blocks unless they are known. */
   @Nullable PartitionMap readMap() {
     Versioned<PartitionMap> map = generation.getMapLog().getCached();

@@ -105,6 +105,7 @@ public final class Prefetcher implements AutoCloseable {
   private volatile CacheStatus status =
       new CacheStatus(false, false, PreloadState.STORED, OwnedRows.Units.createEmpty(), true, 1);
   private volatile boolean isClosed;
+  private volatile @Nullable Executor roundExecutor;
 
   // Only the running round uses these.
   private Map<Extent, Item> itemsByExtent = new HashMap<>();
@@ -118,9 +119,10 @@ public final class Prefetcher implements AutoCloseable {
     this.diskBytes = diskBytes;
   }
 
-  /** Runs rounds on {@code executor} until {@link #close}. */
+  /** Runs rounds on {@code executor}, which has one thread, until {@link #close}. */
   public void startRounds(Timer timer, Executor executor) {
     if (diskBytes > 0 && !isClosed) {
+      roundExecutor = executor;
       executor.execute(() -> {
         long delayNanos = IDLE_INTERVAL.toNanos();
         try {
@@ -142,6 +144,13 @@ public final class Prefetcher implements AutoCloseable {
   @Override
   public void close() {
     isClosed = true;
+  }
+
+  /** Returns the end of an additional round, if rounds run. */
+  CompletableFuture<?> requestRound() {
+    return roundExecutor instanceof Executor executor
+        ? CompletableFuture.supplyAsync(this::runRound, executor)
+        : CompletableFuture.allOf();
   }
 
   void setOwnership(OwnedRows rows) {
@@ -249,9 +258,7 @@ public final class Prefetcher implements AutoCloseable {
               new Unit(
                   unit,
                   isFirst,
-                  views == null || map == null
-                      ? List.of()
-                      : listItems(unit, isFirst, views, map, reads)));
+                  views == null || map == null ? List.of() : listItems(unit, views, map, reads)));
         }
       }
       if (reads.isEmpty()) {
@@ -266,7 +273,6 @@ public final class Prefetcher implements AutoCloseable {
 
   private List<Item> listItems(
       OwnedRows.Units unit,
-      boolean isFirst,
       PartitionViews views,
       PartitionMap map,
       List<CompletableFuture<?>> reads) {
@@ -286,14 +292,12 @@ public final class Prefetcher implements AutoCloseable {
           .flatMap(table -> table.segments().stream())
           .flatMap(segment -> segment.sections().stream())
           .forEach(section -> items.add(findItem(section.directory(), section)));
-      if (isFirst) {
-        views
-            .streamLevel0(partition, manifest)
-            .forEach(section -> {
-              items.add(findItem(section.directory(), section));
-              items.getLast().isLevel0 = true;
-            });
-      }
+      views
+          .streamLevel0(partition, manifest)
+          .forEach(section -> {
+            items.add(findItem(section.directory(), section));
+            items.getLast().isLevel0 = true;
+          });
     }
     return items;
   }

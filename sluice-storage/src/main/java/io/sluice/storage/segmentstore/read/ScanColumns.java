@@ -4,9 +4,7 @@ import io.sluice.columnar.Column;
 import io.sluice.columnar.ColumnPath;
 import io.sluice.storage.source.TableDefinition;
 import io.sluice.storage.source.TableLayout;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,16 +56,17 @@ final class ScanColumns {
     this.key = tenant == null ? null : Source.findSource(table, keyColumnIndex);
   }
 
-  /** Adds the stored ids to {@code usedIds}, the first time. */
-  void recordUse(Set<Long> usedIds) {
-    if (!isRecorded) {
+  /** Returns true only the first time. */
+  boolean markUsed() {
+    boolean isFirst = !isRecorded;
+    if (isFirst) {
       isRecorded = true;
-      Arrays.stream(storedIds).forEach(usedIds::add);
     }
+    return isFirst;
   }
 
   /** A column under another name has the values of its base column. */
-  private static long computeValuesId(TableDefinition table, Column column) {
+  static long computeValuesId(TableDefinition table, Column column) {
     return table.computeColumnId(isAlias(column) ? column.findBaseColumn() : column);
   }
 

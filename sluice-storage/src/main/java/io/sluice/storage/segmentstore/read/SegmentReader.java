@@ -22,12 +22,16 @@ import io.sluice.storage.segmentstore.generation.StoreRoot;
 import io.sluice.storage.segmentstore.manifest.TableManifest;
 import io.sluice.storage.segmentstore.page.PageCache;
 import io.sluice.storage.segmentstore.page.TieredPageCache;
+import io.sluice.storage.source.FilePart;
 import io.sluice.storage.source.FooterCache;
 import io.sluice.storage.source.OwnedRows;
 import io.sluice.storage.source.ShardFilter;
 import io.sluice.storage.source.TableDefinition;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +39,7 @@ import org.jspecify.annotations.Nullable;
 /** A worker's access to tables through the segment store. Thread-safe. */
 public final class SegmentReader implements TableReader {
   private static final int MAX_CACHED_MASK_COUNT = 256;
+  private static final int MAX_HOT_COLUMN_COUNT = 256;
   private static final int MAX_CACHED_COLUMN_LIST_COUNT = 4096;
 
   /** Coordinators may use two generations while the store is built again. */
@@ -48,6 +53,11 @@ public final class SegmentReader implements TableReader {
   private final StoreRoot root;
   private final TieredPageCache pages;
   private final Prefetcher prefetcher;
+
+  /** By the table's location id. */
+  private final Cache<Long, Set<Column>> hotColumnsByTable =
+      createCache(MAX_CACHED_COLUMN_LIST_COUNT).build();
+
   private final Set<Long> hotColumnIds = ConcurrentHashMap.newKeySet();
 
   /** The generation that a split has last named, or 0. */
@@ -104,7 +114,17 @@ public final class SegmentReader implements TableReader {
       generationId = indexed.snapshot().getLog().generationId();
     }
     if (first.tenant() != null) {
-      resolveColumns(first, request.conditions().getColumns()).recordUse(hotColumnIds);
+      ScanColumns columns = resolveColumns(first, request.conditions().getColumns());
+      if (columns.markUsed()) {
+        Arrays.stream(columns.storedIds).forEach(hotColumnIds::add);
+        Set<Column> used =
+            hotColumnsByTable.get(
+                first.getTable().getLocationId(), _ -> ConcurrentHashMap.newKeySet());
+        columns.columns.stream().filter(_ -> used.size() < MAX_HOT_COLUMN_COUNT).forEach(used::add);
+        if (columns.key != null) {
+          used.add(columns.key.column());
+        }
+      }
     }
     return new SegmentRunSource(this, request, hints, sink);
   }
@@ -133,6 +153,44 @@ public final class SegmentReader implements TableReader {
   @Override
   public CacheStatus sampleStatus() {
     return prefetcher.getStatus();
+  }
+
+  /** Loads the announced rows in the columns that scans have used. The future never fails. */
+  public CompletableFuture<?> loadAnnounced(List<Announcement> announcements) {
+    List<CompletableFuture<?>> loads = new ArrayList<>();
+    List<CompletableFuture<?>> logReads = new ArrayList<>();
+    for (Announcement announcement : announcements) {
+      switch (announcement) {
+        case Announcement.Arrival(TableDefinition table, List<FilePart> parts) -> {
+          if (hotColumnsByTable.getIfPresent(table.getLocationId()) instanceof Set<Column> used) {
+            loads.add(loadArrival(table, parts, List.copyOf(used)));
+          }
+        }
+        case Announcement.Commit(long generation, long tableId, long version) ->
+            logReads.add(getViews(generation).readTable(tableId, version));
+      }
+    }
+    if (!logReads.isEmpty()) {
+      loads.add(
+          CompletableFuture.allOf(logReads.toArray(CompletableFuture<?>[]::new))
+              .thenCompose(_ -> prefetcher.requestRound()));
+    }
+    // A query that needs the rows reports the error.
+    return CompletableFuture.allOf(loads.toArray(CompletableFuture<?>[]::new))
+        .exceptionally(_ -> null);
+  }
+
+  private CompletableFuture<?> loadArrival(
+      TableDefinition table, List<FilePart> parts, List<Column> columns) {
+    IoExecutor executor = streamExecutor.openScan(table.isRemote(footers), () -> false);
+    return CompletableFuture.allOf(
+        parts.stream()
+            .map(part ->
+                CompletableFuture.supplyAsync(
+                        () -> tail.loadPart(table, part, columns, pages),
+                        load -> executor.execute(null, load))
+                    .thenCompose(end -> end))
+            .toArray(CompletableFuture<?>[]::new));
   }
 
   public Prefetcher getPrefetcher() {

@@ -108,6 +108,15 @@ final class TableFollower {
     return latestLog;
   }
 
+  /** Returns the version that the next {@link #followLog} adopts, or null if it is not new. */
+  @Nullable Announcement findCommit() {
+    long version =
+        state instanceof State current ? current.coverage().getLog().manifest().version() : 0;
+    return latestLog.version() == version
+        ? null
+        : new Announcement.Commit(generation.getId(), tableId, latestLog.version());
+  }
+
   /** {@code map} was read after the log. */
   void followLog(Versioned<PartitionMap> map) {
     State previous = state;

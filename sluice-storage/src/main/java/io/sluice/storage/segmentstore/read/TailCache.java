@@ -10,6 +10,10 @@ import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.storage.parquet.ColumnCursor;
 import io.sluice.storage.scan.FileStreams;
+import io.sluice.storage.segmentstore.page.Page;
+import io.sluice.storage.segmentstore.page.PageAccess;
+import io.sluice.storage.segmentstore.page.PageCache;
+import io.sluice.storage.segmentstore.page.ValueRequest;
 import io.sluice.storage.source.FilePart;
 import io.sluice.storage.source.FooterCache;
 import io.sluice.storage.source.RowGroupIndex;
@@ -20,13 +24,16 @@ import io.sluice.storage.source.TableDefinition;
 import io.sluice.storage.source.TableLayout;
 import io.sluice.storage.source.TenantBuckets;
 import io.sluice.storage.store.MemoryBudget;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -38,7 +45,7 @@ final class TailCache {
   static final int MAX_PART_ROW_COUNT = 128 * 1024;
 
   /** A part is streamed if a column and its read buffers take more than this share of the pool. */
-  private static final int POOL_DIVISOR = 32;
+  private static final int POOL_DIVISOR = 16;
 
   private static final int BYTES_PER_TENANT = 128;
 
@@ -56,6 +63,8 @@ final class TailCache {
    *     Null if the part has to be streamed instead
    */
   record TailRows(@Nullable Map<Integer, Map<Value, int[]>> rowsByTenant, long retainedBytes) {}
+
+  private static final TailRows STREAMED_ROWS = new TailRows(null, ColumnPages.OVERHEAD_BYTES);
 
   private record ColumnKey(long partId, long columnId) {}
 
@@ -93,9 +102,52 @@ final class TailCache {
         .toArray();
   }
 
+  /**
+   * Reads those of {@code columns} that {@code table} still has, in one pass. Blocks, and returns
+   * the end of their insertion into {@code cache}.
+   */
+  CompletableFuture<?> loadPart(
+      TableDefinition table, FilePart part, List<Column> columns, PageCache cache) {
+    TableLayout layout = table.getLayout();
+    List<Column> selected =
+        Stream.concat(
+                layout.tenantColumnIndex() < 0
+                    ? Stream.empty()
+                    : Stream.of(layout.getColumn(layout.tenantColumnIndex())),
+                columns.stream().filter(column -> layout.hasColumn(column.findBaseColumn())))
+            .distinct()
+            .toList();
+    List<FlatVector> values = readColumns(table, part, selected);
+    if (values == null) {
+      return CompletableFuture.allOf();
+    }
+
+    List<ValueRequest<?>> requests = new ArrayList<>();
+    TailRows rows =
+        groupRows(table, part, layout.tenantColumnIndex() < 0 ? null : values.getFirst());
+    requests.add(
+        new ValueRequest<>(new RowsKey(part.versionId()), () -> rows, TailRows::retainedBytes));
+    for (int index = 0; index < values.size(); index++) {
+      TailColumn column = new TailColumn(values.get(index));
+      ColumnKey key =
+          new ColumnKey(part.id(), ScanColumns.computeValuesId(table, selected.get(index)));
+      requests.add(new ValueRequest<>(key, () -> column, TailColumn::getRetainedBytes));
+    }
+    return cache
+        .readPages(requests, PageAccess.RECURRING, null)
+        .thenAccept(pages -> pages.forEach(Page::releasePin));
+  }
+
   private TailRows readRows(TableDefinition table, FilePart part) {
     TableLayout layout = table.getLayout();
-    FlatVector tenants = null;
+    if (layout.tenantColumnIndex() < 0) {
+      return groupRows(table, part, null);
+    }
+    FlatVector tenants = readColumn(table, part, layout.getColumn(layout.tenantColumnIndex()));
+    return tenants == null ? STREAMED_ROWS : groupRows(table, part, tenants);
+  }
+
+  private TailRows groupRows(TableDefinition table, FilePart part, @Nullable FlatVector tenants) {
     RoaringBitmap deletedRows;
     try {
       deletedRows = deletes.readDeletes(table, List.of(part)).getFirst();
@@ -103,13 +155,7 @@ final class TailCache {
       if (!FileStreams.concernsOnlySomeFiles(failure)) {
         throw failure;
       }
-      return new TailRows(null, ColumnPages.OVERHEAD_BYTES);
-    }
-    if (layout.tenantColumnIndex() >= 0) {
-      tenants = readColumn(table, part, layout.getColumn(layout.tenantColumnIndex()));
-      if (tenants == null) {
-        return new TailRows(null, ColumnPages.OVERHEAD_BYTES);
-      }
+      return STREAMED_ROWS;
     }
 
     Map<Value, IntStream.Builder> builders = new LinkedHashMap<>();
@@ -129,37 +175,56 @@ final class TailCache {
         (long) Integer.BYTES * part.rowCount() + (long) BYTES_PER_TENANT * (1 + builders.size()));
   }
 
-  /**
-   * Returns null if the column is too large, or has an error that a stream of only the needed row
-   * groups may avoid.
-   */
   private @Nullable FlatVector readColumn(TableDefinition table, FilePart part, Column column) {
+    return readColumns(table, part, List.of(column)) instanceof List<FlatVector> values
+        ? values.getFirst()
+        : null;
+  }
+
+  /**
+   * Returns null if the columns are too large, or have an error that a stream of only the needed
+   * row groups may avoid.
+   */
+  private @Nullable List<FlatVector> readColumns(
+      TableDefinition table, FilePart part, List<Column> columns) {
     BoundedBudget budget = new BoundedBudget(maxBytes);
     try {
       SourceData data = table.openParts(List.of(part), footers);
       RowGroupIndex index = data.getIndex();
-      int columnIndex = index.getLayout().getColumnIndex(column);
-      FlatVector values = column.type().createVector();
-      values.ensureCapacity(part.rowCount());
-      budget.reserveGrowth(values);
+      int[] columnIndexes = columns.stream().mapToInt(index.getLayout()::getColumnIndex).toArray();
+      List<FlatVector> vectors =
+          columns.stream().map(column -> column.type().createVector()).toList();
+      for (FlatVector values : vectors) {
+        budget.reserve((long) Long.BYTES * part.rowCount());
+        values.ensureCapacity(part.rowCount());
+        budget.reserveGrowth(values);
+      }
 
       try (SourceReader reader = data.createReader(budget)) {
-        reader.announceReads(index.selectAllRowGroups(), columnIndex);
+        reader.announceReads(index.selectAllRowGroups(), columnIndexes);
         for (int rowGroup = 0; rowGroup < index.getRowGroupCount(); rowGroup++) {
-          ColumnCursor cursor = reader.openColumn(rowGroup, columnIndex);
-          while (values.getRowCount() < index.getFirstRow(rowGroup + 1)) {
-            int count = index.getFirstRow(rowGroup + 1) - values.getRowCount();
-            ColumnVector rows = cursor.readRows(Math.min(count, ColumnCursor.MAX_ROW_COUNT));
-            values.appendRange(rows, 0, rows.getRowCount());
+          for (int position = 0; position < columnIndexes.length; position++) {
+            appendRows(
+                reader.openColumn(rowGroup, columnIndexes[position]),
+                index.getRowCount(rowGroup),
+                vectors.get(position));
           }
         }
       }
-      return values;
+      return vectors;
     } catch (QueryException failure) {
       if (!budget.isExceeded && !FileStreams.concernsOnlySomeFiles(failure)) {
         throw failure;
       }
       return null;
+    }
+  }
+
+  private static void appendRows(ColumnCursor cursor, int rowCount, FlatVector target) {
+    for (int remainingCount = rowCount; remainingCount > 0; ) {
+      ColumnVector rows = cursor.readRows(Math.min(remainingCount, ColumnCursor.MAX_ROW_COUNT));
+      target.appendRange(rows, 0, rows.getRowCount());
+      remainingCount -= rows.getRowCount();
     }
   }
 

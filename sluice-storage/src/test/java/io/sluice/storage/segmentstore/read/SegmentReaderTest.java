@@ -13,6 +13,7 @@ import io.sluice.runtime.error.QueryException;
 import io.sluice.storage.Storage;
 import io.sluice.storage.StorageConfig;
 import io.sluice.storage.TestWorker;
+import io.sluice.storage.catalog.CatalogSnapshot;
 import io.sluice.storage.catalog.MemoryCatalog;
 import io.sluice.storage.catalog.Split;
 import io.sluice.storage.catalog.TableSnapshot;
@@ -54,6 +55,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -165,6 +167,34 @@ class SegmentReaderTest {
     }
     scan.closeCursor(cursor);
     assertThat(domains).hasSizeGreaterThan(1).doesNotContainNull().containsOnly(domains.getFirst());
+  }
+
+  @Test
+  void readsAnAnnouncedArrivalWithoutAMiss() {
+    startCluster(9);
+    indexParts(Integer.MAX_VALUE);
+    compactPartitions(1, false);
+    followLogs();
+    TestWorker worker = workers.getFirst();
+    List<ColumnConstraint> constraints = List.of(listTenants(List.of(Value.fromLong(1))));
+    assertThat(worker.readRows(selectSplits(constraints), COLUMNS, constraints)).isNotEmpty();
+
+    CatalogSnapshot previous = source.getSnapshot();
+    addPart(500);
+    SegmentReader reader = (SegmentReader) worker.getStorage().getTableReader();
+    CompletableFuture<?> load =
+        reader.loadAnnounced(Announcement.Arrival.listArrivals(previous, source.getSnapshot()));
+    worker.runOperationsWithoutTimers();
+    assertThat(load).isDone();
+
+    TableScan scan = worker.createScan(selectSplits(constraints), COLUMNS, constraints);
+    MorselCursor cursor = scan.openCursor(() -> {});
+    List<List<Value>> rows = new ArrayList<>();
+    while (scan.advanceCursor(cursor) == TableScan.Status.HAS_MORSEL) {
+      TestWorker.readMorsel(scan, cursor, COLUMNS, rows);
+    }
+    scan.closeCursor(cursor);
+    TestWorker.assertSameRows(rows, listRows(row -> row.getFirst().equals(Value.fromLong(1))));
   }
 
   @Test
