@@ -135,6 +135,8 @@ public final class ClusterNode implements AutoCloseable {
       startCacheAgent(runtime, storage.getSegmentCache(), workerRuntime.precomputer());
     }
     if (workerRuntime != null && storage.getTableReader() instanceof SegmentReader reader) {
+      // Queries read a remote store on virtual threads.
+      KernelScheduling.startCarrierThreads();
       closeActions.push(reader.getPrefetcher()::close);
       reader.getPrefetcher().startRounds(eventLoop, startBackgroundThreads("sluice-prefetch-", 1));
     }

@@ -8,6 +8,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
 import java.util.BitSet;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,8 @@ import org.slf4j.LoggerFactory;
  * Linux on x86-64 or AArch64.
  */
 public final class KernelScheduling {
+  private static final long MAX_CARRIER_START_NANOS = 100_000_000;
+
   /**
    * Allows {@code SCHED_IDLE}, which keeps long queries from delaying short ones: beside 32 heavy
    * clients, 99.1% instead of 96.0% stay within 3 times their idle latency (journal/isolation.md).
@@ -75,6 +78,24 @@ public final class KernelScheduling {
    */
   public static void lowerPriority() {
     addNice(NICE_INCREMENT);
+  }
+
+  /**
+   * Starts the carriers of virtual threads with the calling thread's priority. Otherwise each
+   * inherits that of whichever thread first needs it, which may be a background thread.
+   */
+  public static void startCarrierThreads() {
+    AtomicInteger remainingCount = new AtomicInteger(Runtime.getRuntime().availableProcessors());
+    long deadlineNanos = System.nanoTime() + MAX_CARRIER_START_NANOS;
+    for (int count = remainingCount.get(); count > 0; count--) {
+      Thread.startVirtualThread(() -> {
+        // A virtual thread that parked would free its carrier for the next one.
+        remainingCount.decrementAndGet();
+        while (remainingCount.get() > 0 && System.nanoTime() - deadlineNanos < 0) {
+          Thread.onSpinWait();
+        }
+      });
+    }
   }
 
   /** Leaves the calling thread 2% of a core that a foreground thread also wants. */
