@@ -114,7 +114,7 @@ def main() -> None:
     coordinator = next(iter(coordinators.values()))
     if any(sample.get("table_unindexed_rows") for sample in coordinator):
         print_indexing(coordinator, workers, stores)
-    else:
+    elif any(samples[-1].get("storage_read_bytes_total") for samples in workers.values()):
         print_fill(workers, stores)
     for name, (start_time, end_time) in phases.items():
         print(f"\n{name} from time={start_time} for {end_time - start_time} s; queries that ended in it, as the coordinators timed them")

@@ -70,7 +70,7 @@ class ArrivalTest extends CatalogFixture {
         new FooterCache(new RoutingObjectStore(directory.toString(), null), worker.getPool());
     FileReservation reservation =
         new FileReservation(location, worker.getPool(), new ReservationGroup());
-    TimeColumnSelector timeColumn = new TimeColumnSelector(null);
+    TimeColumnSelector timeColumn = new TimeColumnSelector(() -> null);
     TableAssembler assembler = new TableAssembler("t", location, "tenant_id", timeColumn, footers);
     TableStateBuilder builder =
         new TableStateBuilder(

@@ -57,7 +57,7 @@ public final class SyntheticCatalog implements Catalog {
             0,
             packer.appendFiles(files, _ -> {}),
             new ManifestTree(layout, CatalogLimits.DEFAULT),
-            new TimeColumnSelector(null),
+            new TimeColumnSelector(() -> null),
             null));
     snapshot = new CatalogSnapshot(tables);
   }
