@@ -31,10 +31,14 @@ public final class ManifestListProbe {
     this.lastProbeNanos = clock.getNanos();
   }
 
-  /** Throws if the store's last answer was that the current manifest list does not exist. */
+  /**
+   * Throws if the store's last answer was that the current manifest list does not exist. A local
+   * one is not probed, because an absent mount gives the same answer.
+   */
   public void checkSnapshot(TableMetadata metadata, String credentialScope) {
     if (!(metadata.currentSnapshot() instanceof Snapshot snapshot)
-        || !(snapshot.manifestListLocation() instanceof String location)) {
+        || !(snapshot.manifestListLocation() instanceof String location)
+        || !store.isRemote(location)) {
       return;
     }
     MissingList missing = missingList;
