@@ -70,3 +70,14 @@ running queries. Files of other engines never match the names, and stay.
 
 Every coordinator may compact. A lease would need fencing, whereas a rewrite's commit already fails if an input is gone. A hint in
 `sluice.maintainer` saves the wasted work. Compaction sorts in memory, so the coordinator's memory bounds a file's size.
+
+## The history check
+
+`ingestion_history_under_faults.py` signals a coordinator just before or after one of its commits takes effect, because a signal at
+a random time rarely hits one. Runs of 3 to 9 minutes on a directory, an S3 mock, SeaweedFS and a catalog mock lost, repeated and split
+no batch. They had pauses across 66 and 130 commits, pauses of 60 s in a rewrite's commit, and a deletion delay of 2 s.
+
+No power was cut. Instead, `strace` recorded two nodes that both got each of 89 batches, and a replay counted only synced content and
+synced directory entries as durable. Each of 95 commits was linked after its files were durable, each of 178 replies followed a durable
+version with its rows, and none of 497 deletions hit a file of the durable version or a later one. Removing any of four kinds of
+`fsync` from the trace made the replay fail.
