@@ -73,6 +73,7 @@ public final class IndexScheduler {
 
   private @Nullable CatalogSnapshot followedCatalog;
   private @Nullable String lastError;
+  private boolean isFailing;
   private @Nullable String damage;
 
   /**
@@ -150,6 +151,11 @@ public final class IndexScheduler {
   /** Returns why the latest failed task has failed, or null if none has. */
   public @Nullable String getLastError() {
     return lastError;
+  }
+
+  /** Returns whether the task that ended last has failed as a whole. */
+  public boolean isFailing() {
+    return isFailing;
   }
 
   /** Returns the damage for which the store needs a new generation, or null. */
@@ -335,6 +341,7 @@ public final class IndexScheduler {
 
   /** {@code subject} identifies the tasks that would meet the same damage. */
   private void recordErrors(Object subject, TaskResult result) {
+    isFailing = result instanceof TaskResult.Failed;
     if (result instanceof TaskResult.Failed(String message, boolean isDamage)) {
       reportError(message);
       if (isDamage && damageCounts.merge(subject, 1, Integer::sum) >= DAMAGE_REPORT_COUNT) {

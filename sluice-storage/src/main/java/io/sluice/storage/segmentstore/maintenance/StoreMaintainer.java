@@ -106,7 +106,10 @@ public final class StoreMaintainer {
         : PhysicalDesign.INFERRED;
   }
 
-  /** Returns why the latest step has failed, or null if it has not. Any thread may call this. */
+  /**
+   * Returns why the latest step or task has failed, or null if neither has. Any thread may call
+   * this.
+   */
   public @Nullable String getLastError() {
     return lastError;
   }
@@ -134,7 +137,7 @@ public final class StoreMaintainer {
     try {
       step.run();
       failureCount = 0;
-      lastError = null;
+      lastError = scheduler != null && scheduler.isFailing() ? scheduler.getLastError() : null;
     } catch (RuntimeException failure) {
       QueryException error = QueryException.wrapFailure(failure);
       if (error.getSqlState() == SqlState.INTERNAL_ERROR) {

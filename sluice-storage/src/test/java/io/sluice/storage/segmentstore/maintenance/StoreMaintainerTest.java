@@ -45,6 +45,8 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Gatherers;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs coordinators, workers and queries against one store, in an order that a seed replays. */
 class StoreMaintainerTest {
@@ -192,19 +194,20 @@ class StoreMaintainerTest {
     assertCaughtUp();
   }
 
-  @Test
-  void reportsUnwritableStoreAndCatchesUpAfterwards() {
+  @ParameterizedTest
+  @ValueSource(strings = {"", ObjectKey.DATA_PREFIX})
+  void reportsUnwritableStoreAndCatchesUpAfterwards(String unwritablePrefix) {
     addPart(1000);
     StoreMaintainer maintainer = startCoordinator();
-    store.setInjector((operation, _, _) -> {
-      if (operation == Operation.PUT) {
+    store.setInjector((operation, path, _) -> {
+      if (operation == Operation.PUT && path.startsWith(unwritablePrefix)) {
         throw MemorySegmentStore.createFault();
       }
     });
     leadFor(maintainer, Duration.ofMinutes(1));
     assertThat(maintainer.getLastError()).contains("injected fault");
     store.setInjector((_, _, _) -> {});
-    leadFor(maintainer, Duration.ofMinutes(1));
+    leadFor(maintainer, Duration.ofMinutes(2));
     assertThat(maintainer.getLastError()).isNull();
     assertCaughtUp();
   }
