@@ -69,7 +69,7 @@ class FlatVectorTest {
   /** The column is written twice, because each write may overwrite the bytes after it. */
   private void assertWireRanges(FlatVector source) {
     int rowCount = source.getRowCount();
-    WireColumn.Writer writer = new WireColumn.Writer(source);
+    WireColumn.Writer writer = WireColumn.Writer.createForVector(source);
     byte[] data = new byte[2 * (int) writer.getEncodedBytes() + WireColumn.PADDING_BYTES];
     writer.writeColumn(data, writer.writeColumn(data, 0));
     FlatVector target = source.getLayout().createVector();

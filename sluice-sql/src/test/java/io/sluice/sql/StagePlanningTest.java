@@ -65,7 +65,7 @@ class StagePlanningTest {
           local-hash gather                     | SELECT user_id, item, count(*) FROM visits GROUP BY 1, 2
           hash gather                           | SELECT item, count(*) FROM visits GROUP BY 1
           local-hash gather                     | SELECT v.user_id, count(p.item) FROM visits v LEFT JOIN purchases p USING (user_id, item) GROUP BY 1
-          hash gather broadcast hash gather | SELECT p.user_id, count(v.item) FROM visits v LEFT JOIN purchases p USING (user_id, item) GROUP BY 1
+          hash gather                           | SELECT p.user_id, count(v.item) FROM visits v LEFT JOIN purchases p USING (user_id, item) GROUP BY 1
           hash gather                           | SELECT user_id, count(*) FROM visits WHERE random() < 2 GROUP BY GROUPING SETS (user_id, item)
           local-hash hash gather                | SELECT user_id, count(*) FROM visits GROUP BY GROUPING SETS (user_id, item)
           local-hash gather                     | SELECT lag(item) OVER (PARTITION BY user_id ORDER BY item) FROM visits

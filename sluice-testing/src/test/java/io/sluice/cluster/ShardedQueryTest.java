@@ -20,7 +20,6 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Queries on a cluster whose tenants 1 and 2 are divided, compared with those on one node. */
@@ -157,8 +156,8 @@ class ShardedQueryTest {
    * shards.
    */
   @ParameterizedTest
-  @CsvSource({"1, 300", "3, 300", "1, 1"})
-  void exchangesOnlyTheGroupsThatSpanPartitions(int threadCount, int sharingInterval) {
+  @ValueSource(ints = {300, 1})
+  void exchangesOnlyTheGroupsThatSpanPartitions(int sharingInterval) {
     MemoryCatalog catalog = createCatalog(54_000);
     putTable(
         catalog,
@@ -179,7 +178,7 @@ class ShardedQueryTest {
     SimulatedCluster cluster =
         new SimulatedCluster(sharingInterval)
             .setCatalog(catalog)
-            .setResources(64 << 20, threadCount, 256 << 10);
+            .setResources(64 << 20, 1, 256 << 10);
     cluster.startNodes(1, 5).getSimulation().runFor(Duration.ofSeconds(3));
     long uniqueCount = FastPath.UNIQUE_STATES.getUseCount();
     long gatheredCount = FastPath.GATHERED_EXCHANGES.getUseCount();

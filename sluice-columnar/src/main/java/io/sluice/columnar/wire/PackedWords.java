@@ -13,6 +13,9 @@ record PackedWords(long base, int bitCount) {
   /** A wider difference could span nine bytes, so it takes a whole word. */
   private static final int MAX_PACKED_BIT_COUNT = Long.SIZE - Byte.SIZE;
 
+  /** So many values end at a byte boundary, whatever their bit count. */
+  private static final int CHUNK_LENGTH = 256;
+
   static PackedWords choosePacking(long[] values, int count) {
     long min = Long.MAX_VALUE;
     long max = Long.MIN_VALUE;
@@ -20,6 +23,10 @@ record PackedWords(long base, int bitCount) {
       min = Math.min(min, values[index]);
       max = Math.max(max, values[index]);
     }
+    return coverRange(min, max);
+  }
+
+  static PackedWords coverRange(long min, long max) {
     int bitCount = Long.SIZE - Long.numberOfLeadingZeros(max - min);
     return new PackedWords(min, bitCount > MAX_PACKED_BIT_COUNT ? Long.SIZE : bitCount);
   }
@@ -34,14 +41,38 @@ record PackedWords(long base, int bitCount) {
 
   /** Writes the header and the values, and returns the offset after them. */
   int writeValues(long[] values, int count, byte[] data, int offset) {
+    packValues(values, count, data, writeHeader(data, offset));
+    return offset + getEncodedBytes(count);
+  }
+
+  /** The same for the elements of {@code table} that {@code indexes[0, count)} selects. */
+  int writeElements(int[] table, int[] indexes, int count, byte[] data, int offset) {
+    long[] values = new long[Math.min(count, CHUNK_LENGTH)];
+    int position = writeHeader(data, offset);
+    for (int start = 0; start < count; start += CHUNK_LENGTH) {
+      int length = Math.min(CHUNK_LENGTH, count - start);
+      for (int index = 0; index < length; index++) {
+        values[index] = table[indexes[start + index]];
+      }
+      packValues(values, length, data, position);
+      position += CHUNK_LENGTH / Byte.SIZE * bitCount;
+    }
+    return offset + getEncodedBytes(count);
+  }
+
+  private int writeHeader(byte[] data, int offset) {
     data[offset] = (byte) bitCount;
     LittleEndian.writeLong(data, offset + 1, base);
-    int position = offset + HEADER_BYTES;
+    return offset + HEADER_BYTES;
+  }
+
+  private void packValues(long[] values, int count, byte[] data, int offset) {
     if (bitCount == Long.SIZE) {
       for (int index = 0; index < count; index++) {
-        LittleEndian.writeLong(data, position + Long.BYTES * index, values[index] - base);
+        LittleEndian.writeLong(data, offset + Long.BYTES * index, values[index] - base);
       }
     } else if (bitCount > 0) {
+      int position = offset;
       long pendingBits = 0;
       int pendingCount = 0;
       for (int index = 0; index < count; index++) {
@@ -53,7 +84,6 @@ record PackedWords(long base, int bitCount) {
         pendingCount &= 7;
       }
     }
-    return offset + getEncodedBytes(count);
   }
 
   /** Fills {@code target[0, count)} with the values from {@code startIndex} on. */

@@ -28,14 +28,47 @@ public final class WireColumn {
   private final int valuesOffset;
   private final int endOffset;
 
-  /** A vector whose encoded size is known. It must not change until it is written. */
-  public static final class Writer {
+  /** A column whose encoded size is known. Its source must not change until it is written. */
+  public sealed interface Writer {
+    static Writer createForVector(FlatVector vector) {
+      return new VectorWriter(vector);
+    }
+
+    /**
+     * Creates a writer of the 64-bit values that {@code indexes[0, count)} selects in {@code
+     * table}, which lie in {@code [min, max]}.
+     */
+    static Writer createForElements(int[] table, int[] indexes, int count, int min, int max) {
+      return new ElementWriter(table, indexes, count, PackedWords.coverRange(min, max));
+    }
+
+    long getEncodedBytes();
+
+    /** Returns the offset after the column. Bytes beyond it may have been overwritten. */
+    int writeColumn(byte[] data, int offset);
+  }
+
+  private record ElementWriter(int[] table, int[] indexes, int count, PackedWords packing)
+      implements Writer {
+    @Override
+    public long getEncodedBytes() {
+      return 1L + packing.getEncodedBytes(count);
+    }
+
+    @Override
+    public int writeColumn(byte[] data, int offset) {
+      data[offset] = 0;
+      return packing.writeElements(table, indexes, count, data, offset + 1);
+    }
+  }
+
+  private static final class VectorWriter implements Writer {
     private final FlatVector vector;
     private final boolean hasNulls;
     private final List<long[]> words;
     private final List<PackedWords> packings = new ArrayList<>(2);
 
-    public Writer(FlatVector vector) {
+    VectorWriter(FlatVector vector) {
       this.vector = vector;
       this.hasNulls = vector.mayHaveNulls();
       this.words =
@@ -48,6 +81,7 @@ public final class WireColumn {
           values -> packings.add(PackedWords.choosePacking(values, vector.getRowCount())));
     }
 
+    @Override
     public long getEncodedBytes() {
       long byteCount = 1L + (hasNulls ? Math.ceilDiv(vector.getRowCount(), Byte.SIZE) : 0);
       for (PackedWords packing : packings) {
@@ -56,7 +90,7 @@ public final class WireColumn {
       return byteCount + (vector instanceof BytesVector ? vector.getUsedBytes() : 0);
     }
 
-    /** Returns the offset after the column. Bytes beyond it may have been overwritten. */
+    @Override
     public int writeColumn(byte[] data, int offset) {
       int rowCount = vector.getRowCount();
       data[offset] = (byte) (hasNulls ? 1 : 0);

@@ -149,10 +149,10 @@ final class FrameDecoder {
       int[] codes = new int[strings.getRowCount()];
       getDictionaries().encodeEntries(index, strings, codes);
       int entryCount = entryCounts[index] + codes.length;
-      if (entryCount > translations[index].length) {
+      if (entryCount >= translations[index].length) {
         translations[index] = Arrays.copyOf(translations[index], 2 * entryCount);
       }
-      System.arraycopy(codes, 0, translations[index], entryCounts[index], codes.length);
+      System.arraycopy(codes, 0, translations[index], entryCounts[index] + 1, codes.length);
       entryCounts[index] = entryCount;
       queuedEntries.remove();
     }

@@ -5,7 +5,6 @@ import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.FlatVector;
-import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.LittleEndian;
 import io.sluice.columnar.wire.WireColumn;
 import io.sluice.execution.operator.FastPath;
@@ -23,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A frame has its {@link Section}s, a byte for {@link Batch#hasUniqueKeys}, and the columns.
  * Each is a count of dictionary entries, those entries, and the rows as a {@link WireColumn}. The
  * rows of a column that has a count are <em>stream codes</em>, which number the entries of all
- * frames, so that a string is sent once. A stream has a limit on its entries, beyond which strings
- * are flat.
+ * frames from 1, so that a string is sent once. A stream has a limit on its entries, beyond which
+ * strings are flat.
  */
 final class FrameEncoder {
   /** The entry count of a column without codes. */
@@ -35,7 +34,7 @@ final class FrameEncoder {
   private final long limitBytes;
   private final MemoryAccount memory;
 
-  /** By column and code of this node's dictionary, the stream code plus one, or 0. */
+  /** By column and code of this node's dictionary, the stream code, or 0. */
   private final int[][] streamCodes;
 
   private final int[] entryCounts;
@@ -98,7 +97,7 @@ final class FrameEncoder {
     }
     FlatVector flat =
         column instanceof FlatVector vector ? vector : column.flattenInto(new BytesVector());
-    return new EncodedColumn(FLAT_COLUMN, null, new WireColumn.Writer(flat));
+    return new EncodedColumn(FLAT_COLUMN, null, WireColumn.Writer.createForVector(flat));
   }
 
   /** After a result of null, the column's stream codes are invalid. */
@@ -108,10 +107,9 @@ final class FrameEncoder {
     }
     int[] sentCodes = streamCodes[index];
     int[] codes = column.getCodes();
-    long[] rowCodes = new long[column.getRowCount()];
     int[] newCodes = NO_CODES;
     int newCount = 0;
-    for (int row = 0; row < rowCodes.length; row++) {
+    for (int row = 0; row < column.getRowCount(); row++) {
       int code = codes[row];
       if (sentCodes[code] == 0) {
         newCodes =
@@ -119,7 +117,6 @@ final class FrameEncoder {
         newCodes[newCount++] = code;
         sentCodes[code] = entryCounts[index] + newCount;
       }
-      rowCodes[row] = sentCodes[code] - 1L;
     }
     BytesVector entries = new BytesVector();
     entries.appendRows(column.getDictionary().getValues(), newCodes, 0, newCount);
@@ -129,7 +126,10 @@ final class FrameEncoder {
     entryBytes += entries.getUsedBytes();
     entryCounts[index] += newCount;
     return new EncodedColumn(
-        newCount, new WireColumn.Writer(entries), new WireColumn.Writer(new Int64Vector(rowCodes)));
+        newCount,
+        WireColumn.Writer.createForVector(entries),
+        WireColumn.Writer.createForElements(
+            sentCodes, codes, column.getRowCount(), 1, entryCounts[index]));
   }
 
   private boolean tryGrowCodes(int index, int codeCount) {

@@ -219,10 +219,7 @@ final class PartitionBuffer {
       RowBuffer gathered =
           Objects.requireNonNullElseGet(frameRows, () -> new RowBuffer(definition.types()));
       frameRows = gathered;
-      gathered.clear();
-      for (Section section : sections) {
-        gathered.appendRows(source, sortedRows, section.startRow(), section.rowCount());
-      }
+      gathered.gatherSections(source, sortedRows, sections);
       targets.sendFrame(target, viewRows(gathered), sections, flush);
     }
   }

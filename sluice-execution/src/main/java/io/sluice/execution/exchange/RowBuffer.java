@@ -62,20 +62,26 @@ final class RowBuffer {
     rowCount += source.getRowCount();
   }
 
-  /** Appends the rows that {@code rows[offset, offset + count)} lists, and keeps all codes. */
-  void appendRows(Batch source, int[] rows, int offset, int count) {
+  /**
+   * Replaces the content with the rows that the {@code sections} of {@code rows} list, and keeps
+   * all codes. Each source column is read by itself, while it is in the cache.
+   */
+  void gatherSections(Batch source, int[] rows, List<Section> sections) {
+    clear();
     for (int index = 0; index < columns.length; index++) {
       ColumnVector column = source.getColumn(index);
-      if (rowCount == 0) {
-        resetColumn(index, column, true);
-      }
-      switch (columns[index]) {
-        case DictionaryVector codes ->
-            codes.appendRows((DictionaryVector) column, rows, offset, count);
-        case FlatVector flat -> flat.appendRows(column, rows, offset, count);
+      resetColumn(index, column, true);
+      for (Section section : sections) {
+        switch (columns[index]) {
+          case DictionaryVector codes ->
+              codes.appendRows(
+                  (DictionaryVector) column, rows, section.startRow(), section.rowCount());
+          case FlatVector flat ->
+              flat.appendRows(column, rows, section.startRow(), section.rowCount());
+        }
       }
     }
-    rowCount += count;
+    sections.forEach(section -> rowCount += section.rowCount());
   }
 
   /** Adds {@code count} rows that the caller has appended to some columns; the others get NULLs. */

@@ -259,7 +259,9 @@ final class AggregatePlanner {
         && topGroups.findRanking(keys.size(), finalCalls, outputIndex) instanceof Ranking ranking) {
       return stages.colocateCandidates(states, keys, ranking);
     }
-    return keys.stream().anyMatch(key -> mayDetermineShard(input, key))
+    // The instances of a worker share its rows in no order, and so would repeat too many keys.
+    return isSerial()
+            && keys.stream().anyMatch(key -> mayDetermineShard(input, key))
             && planner.getCopartitioning().selectPartitionKeys(aggregate, keys).equals(keys)
         ? stages.colocateRepeatedStates(states, keys)
         : colocateGroups(states);
