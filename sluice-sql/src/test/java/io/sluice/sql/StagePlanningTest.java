@@ -89,6 +89,7 @@ class StagePlanningTest {
           gather                | SELECT count(DISTINCT user_id), sum(item) FROM visits
           gather                | SELECT tenant_id, count(*) FROM visits GROUP BY 1
           hash gather           | SELECT item, count(*) FROM visits GROUP BY 1
+          gather                | SELECT n, count(*) FROM (SELECT count(*) AS n FROM visits GROUP BY user_id) v GROUP BY 1
           hash gather           | SELECT key, count(DISTINCT id) FROM facts WHERE key < 1000 GROUP BY 1
           distinctvalues gather | SELECT category, count(DISTINCT id) FROM facts GROUP BY 1
           gather broadcast hash gather | SELECT item, count(*) FROM visits GROUP BY 1 ORDER BY 2 DESC LIMIT 5

@@ -3,9 +3,8 @@ package io.sluice.execution.candidate;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.execution.operator.OperatorContext;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
  * The buckets of a broadcast on one node. Its instances share the queue of the broadcast, so the
@@ -23,17 +22,24 @@ final class CandidateBitmap {
 
   private record Key(int spoolId) {}
 
-  private final int bucketCount;
-  private final AtomicLongArray words;
-  private final AtomicInteger listedCount = new AtomicInteger();
-  private final AtomicInteger activeReaderCount;
+  /** The bitmap merges neighboring buckets as long as it has this many bits for each listed one. */
+  private static final int MIN_BITS_PER_LISTED_BUCKET = 256;
+
+  private static final int MIN_BIT_COUNT = 1 << 15;
+
+  private final int bucketBits;
   private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
-  private volatile boolean hasAllBuckets;
+
+  // Guarded by this until the completion, after which they no longer change.
+  private final Int64Vector listedBuckets = new Int64Vector();
+  private int activeReaderCount;
+  private boolean hasAllBuckets;
+  private long[] words = {};
+  private int bucketShift;
 
   private CandidateBitmap(int bucketBits, int readerCount) {
-    this.bucketCount = 1 << bucketBits;
-    this.words = new AtomicLongArray(bucketCount / Long.SIZE);
-    this.activeReaderCount = new AtomicInteger(readerCount);
+    this.bucketBits = bucketBits;
+    this.activeReaderCount = readerCount;
   }
 
   /** Returns the bitmap of a spool on this node. */
@@ -47,27 +53,38 @@ final class CandidateBitmap {
             () -> new CandidateBitmap(bucketBits, instanceCount));
   }
 
-  long getRetainedBytes() {
-    return bucketCount / Byte.SIZE;
+  synchronized long getRetainedBytes() {
+    return listedBuckets.getRetainedBytes() + (long) Long.BYTES * words.length;
   }
 
-  void addBuckets(Batch rows) {
-    long[] buckets = ((Int64Vector) rows.getColumn(0).flattenInto(new Int64Vector())).getValues();
-    for (int row = 0; row < rows.getRowCount(); row++) {
-      if (buckets[row] == ALL_BUCKETS) {
-        hasAllBuckets = true;
-      } else {
-        words.accumulateAndGet(
-            (int) (buckets[row] >>> 6), 1L << buckets[row], (left, right) -> left | right);
-      }
-    }
-    listedCount.addAndGet(rows.getRowCount());
+  synchronized void addBuckets(Batch rows) {
+    listedBuckets.appendRange(rows.getColumn(0), 0, rows.getRowCount());
   }
 
   /** Called once by each instance, after its last {@link #addBuckets}. */
   void finishReader() {
-    if (activeReaderCount.decrementAndGet() == 0) {
-      completion.complete(true);
+    synchronized (this) {
+      if (--activeReaderCount > 0) {
+        return;
+      }
+      buildWords();
+    }
+    completion.complete(true);
+  }
+
+  private void buildWords() {
+    long bitCount =
+        Math.max(MIN_BIT_COUNT, (long) MIN_BITS_PER_LISTED_BUCKET * listedBuckets.getRowCount());
+    bucketShift = Math.max(0, bucketBits - (Long.SIZE - Long.numberOfLeadingZeros(bitCount - 1)));
+    words = new long[(1 << (bucketBits - bucketShift)) / Long.SIZE];
+    for (int row = 0; row < listedBuckets.getRowCount(); row++) {
+      long bucket = listedBuckets.getLong(row);
+      if (bucket == ALL_BUCKETS) {
+        hasAllBuckets = true;
+        Arrays.fill(words, -1);
+        return;
+      }
+      words[(int) (bucket >>> bucketShift >>> 6)] |= 1L << (bucket >>> bucketShift);
     }
   }
 
@@ -81,20 +98,19 @@ final class CandidateBitmap {
 
   boolean hasFewBuckets() {
     return !hasAllBuckets
-        && listedCount.get()
-            <= Math.min(MAX_GATHERED_BUCKET_COUNT, bucketCount / MIN_BUCKETS_PER_GATHERED_BUCKET);
+        && listedBuckets.getRowCount()
+            <= Math.min(
+                MAX_GATHERED_BUCKET_COUNT, (1 << bucketBits) / MIN_BUCKETS_PER_GATHERED_BUCKET);
   }
 
   /** Writes the rows whose bucket is or is not listed to {@code rows}, and returns their number. */
   int selectRows(long[] buckets, int rowCount, boolean isListed, int[] rows) {
-    long allBits = hasAllBuckets ? -1 : 0;
     int complement = isListed ? 0 : 1;
     int count = 0;
     for (int row = 0; row < rowCount; row++) {
       rows[count] = row;
-      count +=
-          ((int) ((words.getPlain((int) buckets[row] >>> 6) | allBits) >>> buckets[row]) & 1)
-              ^ complement;
+      int bit = (int) buckets[row] >>> bucketShift;
+      count += ((int) (words[bit >>> 6] >>> bit) & 1) ^ complement;
     }
     return count;
   }

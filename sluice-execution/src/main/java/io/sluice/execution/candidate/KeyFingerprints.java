@@ -11,8 +11,8 @@ import io.sluice.plan.PlanNode;
  * Spools one partition's states, and returns the fingerprint of each key for {@link RepeatedKeys}.
  */
 public final class KeyFingerprints implements Operator {
-  /** The highest bits of a key's hash. Of 100 million keys, one in 11,000 shares them by chance. */
-  static final int FINGERPRINT_BITS = 40;
+  /** The highest bits of a key's hash. Of 100 million keys, one in 2,700 shares them by chance. */
+  static final int FINGERPRINT_BITS = 38;
 
   /** A {@link CandidateFilter} and {@link UniqueStates}. */
   private static final int READER_COUNT = 2;

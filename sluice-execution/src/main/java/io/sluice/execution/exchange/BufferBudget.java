@@ -17,7 +17,7 @@ final class BufferBudget {
    * A buffer counts as one for each such number of nodes among which it is divided, and is as many
    * times as large. A frame costs a message and a packet, whatever its size.
    */
-  private static final int NODES_PER_WEIGHT = 8;
+  private static final int NODES_PER_WEIGHT = 4;
 
   private final long budgetBytes;
   private final int maxBufferBytes;

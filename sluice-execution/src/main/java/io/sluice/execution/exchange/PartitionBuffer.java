@@ -62,11 +62,13 @@ final class PartitionBuffer {
   }
 
   /**
-   * Returns whether a partition has a batch of rows on average, or all have {@code bufferBytes}.
+   * Returns whether the rows have {@code bufferBytes}, or a batch for each partition. Only the
+   * bytes limit the rows for several nodes, since each frame costs a message.
    */
   boolean isFull(int bufferBytes) {
-    return rows.getRowCount() >= (long) Batch.MAX_ROW_COUNT * partitionCount
-        || getUsedBytes() >= bufferBytes;
+    return getUsedBytes() >= bufferBytes
+        || (targets.getTargetCount() == 1
+            && rows.getRowCount() >= (long) Batch.MAX_ROW_COUNT * partitionCount);
   }
 
   /**

@@ -250,7 +250,7 @@ final class AggregatePlanner {
         || finalCalls.stream().anyMatch(AggregatePlanner::hasListState)) {
       return colocateGroups(states);
     }
-    if (hasFewGroups()) {
+    if (hasFewGroups() || isHistogramOfCounts()) {
       return stages.gatherRows(states);
     }
     int outputIndex = topGroups == null ? -1 : outputs.indexOf(topGroups.key().column());
@@ -265,6 +265,15 @@ final class AggregatePlanner {
             && planner.getCopartitioning().selectPartitionKeys(aggregate, keys).equals(keys)
         ? stages.colocateRepeatedStates(states, keys)
         : colocateGroups(states);
+  }
+
+  /** The counts of the groups of n rows have fewer than sqrt(2n) distinct values. */
+  private boolean isHistogramOfCounts() {
+    return keys.size() == 1
+        && Copartitioning.findAggregate(aggregate.input()) instanceof Aggregate counted
+        && counted.calls().stream()
+            .anyMatch(call ->
+                call.column().equals(keys.getFirst()) && call.value().name().equals("count"));
   }
 
   /**
