@@ -30,6 +30,7 @@ Each file records one decision: its problem, the options with their figures, and
 - [Cold scans under overload, and fills of many workers](cold-overload.md)
 - [Configuration without restarts](shared-config.md)
 - [Cost of corrections](cost-of-corrections.md)
+- [Credit, loans and shares of an exchange](exchange-credit.md)
 - [Data that exceeds memory](disk-tier.md)
 - [Decoding each row group once, and copying segments](extracts-and-copies.md)
 - [Deletes and compactions without stalls](iceberg-maintenance.md)
@@ -48,6 +49,7 @@ Each file records one decision: its problem, the options with their figures, and
 - [Garbage collector and heap pages](garbage-collector.md)
 - [Generated filters](generated-filters.md)
 - [Generating TPC-H in parallel](tpch-generation.md)
+- [Groups that finish in their partition](local-groups.md)
 - [Hash aggregation](hash-aggregation.md)
 - [Hash join](hash-join.md)
 - [Hash tables](hash-tables.md)
@@ -74,6 +76,7 @@ Each file records one decision: its problem, the options with their figures, and
 - [Measurements before the redesign of memory and storage](earlier-measurements.md)
 - [Measurements of release 0.1.0](first-release-measurements.md)
 - [Memory under ten times the load, and a soak](memory-under-load.md)
+- [Strings cross an exchange as codes](exchange-codes.md)
 - [The later crash scripts at ten times their size, and recorded crashes](crash-rechecks.md)
 - [Nested fields, join keys and the time column](derived-columns.md)
 - [One arbitrator instead of shares](memory-arbitrator.md)

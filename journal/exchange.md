@@ -48,5 +48,6 @@ and under 20,000 after. The earlier test of this shape had distinct keys, so all
 
 ## Later work
 
+[exchange-credit.md](exchange-credit.md) and [exchange-codes.md](exchange-codes.md) replace the rules for later frames and for dictionaries.
 Forcing 64 partitions on four workers lowered light throughput from about 3,300 to 322 and 385 queries/s; see [partitioned-light-queries.md](partitioned-light-queries.md).
 Light queries beside heavy shuffles are the subject of [isolation.md](isolation.md).

@@ -21,7 +21,7 @@ A state must be read, and its key hashed once: about 15 ns for a short string. A
 | The final step totals counts by hash, and inserts only promising rows | Needs no protocol, but saves only part of the receiver's half. By the profile, 11% of the query. Not built. |
 | Each partition derives a bound from its own states, and broadcasts hash buckets | Chosen. One further exchange, which is exact without a fallback. |
 
-[Aggregation](../docs/aggregation.md#below-a-top-n) has the steps, and `CandidateSearch` the proof. The observation behind it is that a partition's own N-th state already bounds the N-th total, so no partition needs an answer before it lists its candidates.
+The observation behind it was that a partition's own N-th state already bounds the N-th total, so no partition needs an answer before it lists its candidates.
 A spool holds the states meanwhile, which keeps the stages a tree. Spools now keep the codes of a column's first dictionary, so the discarded strings are never copied.
 
 Buckets instead of keys bound each message to 512 words, for keys of any type and length. A collision only adds a candidate: the lower bound counts one state for each bucket, and so never one key twice.
@@ -54,6 +54,22 @@ Five earlier runs, while the workers still compiled, gave 2.18 against 1.94. The
 | Broadcast a Bloom filter of each shard's keys, and finish on their shard the groups that no other has. `session_depth` sends every session at about 130 ns. | 55 ns, or 2% of the production mix. It costs 15% where keys do span shards, and each key sends 4 bytes to every other shard. |
 | Candidates for `top_referrers` | A list's length is no lower bound of its distinct values, and the candidates hold 69% of the values. |
 | Filter the states of a partial step that has all rows, without a broadcast | 6% of the mix with 64 forced partitions. Default plans of undivided tenants do not send those states. |
+
+## One partition combines the bounds
+
+A partition's own N-th state, divided by P, is P times weaker than it need be: about N times P groups are candidates, which on 128 shards is all of them. And both exchanges had a stream for each pair of workers, whose messages are the cost of a light query on many machines.
+
+Each partition now sends one instance its greatest states and buckets, and a threshold for the rest. That instance broadcasts the candidates, which then go to one partition, and all other streams are omitted without a message.
+[Aggregation](../docs/aggregation.md#groups-of-a-divided-tenant) has the rules, and `CandidateSelection` the proof. States carry their keys: a lower bound that adds the states of equal hashes would not be exact.
+The same bounds with a maximum instead of a sum rank by `min`, `max` or a key.
+
+| `top_pages` on six shards, with 108,000 states | Before | After |
+|---|---|---|
+| States exchanged | 1,199 | 175 |
+| Messages | 147 and 152 | 60 and 64 |
+| Bytes | 80 KB | 30 KB |
+
+Messages now grow with the workers instead of their square, at the price of one more hop. CPU time was equal within the noise of a loaded machine.
 
 ## Coverage
 

@@ -70,6 +70,10 @@ final class InstanceTimer {
 
   /** Divides the time since the latest run into the wait for {@code reason} and the run queue. */
   private void addPause(long[] times, @Nullable WaitReason reason, long nowNanos) {
+    if (reason == WaitReason.EXCHANGE_ACKNOWLEDGEMENT) {
+      // No result waits for this, so the instance's time ends with its last rows.
+      return;
+    }
     long startNanos = Math.min(lastNanos, nowNanos);
     long queuedNanos = startNanos;
     if (reason != null) {
