@@ -37,4 +37,4 @@ A hedged second request would keep the first one's chance, but needs a second bu
 
 Two wrong guesses. Counting any byte as progress let a reply of one byte in 2 s hold a query for ever, so progress is now 4 kB. And fixed limits for slowness would abort every read of a node whose cores are saturated, so they are relative to its other reads.
 
-Still open: with half of all requests refused and 20 files arriving each second, a query without a segment store took 11 s in one run on shared cores. Over plain HTTP the SDK hashes each upload, which took 4% of an indexing worker's samples.
+With half of all requests refused and 20 files arriving each second, the slowest query without a segment store took 11 s in one run on shared cores, and under 10 s in a later one. Over plain HTTP the SDK hashes each upload, which took 4% of an indexing worker's samples.

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -183,6 +184,29 @@ class S3FaultTest {
     byte[] bytes = new byte[content.length()];
     store.openObject(new StoredObject("s3://bucket/a", 8, "1")).readFully(0, bytes, 0, 8);
     assertThat(bytes).asString().isEqualTo(content);
+  }
+
+  @Test
+  void continuesSlowReplyOnAnotherConnection() {
+    int length = 1000;
+    AtomicInteger requestCount = new AtomicInteger();
+    handler =
+        exchange -> {
+          String range = exchange.getRequestHeaders().getFirst("Range");
+          int start = Integer.parseInt(range.substring("bytes=".length(), range.indexOf('-')));
+          boolean isSlow = requestCount.incrementAndGet() == 1;
+          exchange.sendResponseHeaders(206, length - start);
+          for (int position = start; position < length; position++) {
+            exchange.getResponseBody().write(position);
+            exchange.getResponseBody().flush();
+            LockSupport.parkNanos(isSlow ? Duration.ofMillis(100).toNanos() : 0);
+          }
+          exchange.close();
+        };
+    byte[] bytes = new byte[length];
+    store.openObject(new StoredObject("s3://bucket/a", length, "1")).readFully(0, bytes, 0, length);
+    assertThat(IntStream.range(0, length)).allMatch(index -> bytes[index] == index.byteValue());
+    assertThat(requestCount).hasValueGreaterThan(1);
   }
 
   @Test

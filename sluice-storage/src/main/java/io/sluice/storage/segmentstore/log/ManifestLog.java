@@ -194,14 +194,14 @@ public final class ManifestLog<T, D> {
       return null;
     }
     cacheVersion(next);
-    if (next.replayBytes() > 0) {
-      writeCheckpoint(next);
-    }
-    return next;
+    return next.replayBytes() > 0 ? writeCheckpoint(next) : next;
   }
 
-  /** Makes {@code version} readable without any earlier object. */
-  public void writeCheckpoint(Versioned<T> version) {
+  /**
+   * Makes {@code version} readable without any earlier object, and returns it with no deltas to
+   * replay.
+   */
+  public Versioned<T> writeCheckpoint(Versioned<T> version) {
     byte[] state = type.encodeState(version.state());
     LogRecord record =
         new LogRecord(
@@ -212,7 +212,9 @@ public final class ManifestLog<T, D> {
             ByteBuffer.wrap(state));
     store.putIfAbsent(
         directory.createKey(Kind.CHECKPOINT, version.version()), record.encodeRecord());
-    cachedVersion.compareAndSet(version, createCheckpointed(record, version.state()));
+    Versioned<T> checkpointed = createCheckpointed(record, version.state());
+    cachedVersion.compareAndSet(version, checkpointed);
+    return checkpointed;
   }
 
   /**

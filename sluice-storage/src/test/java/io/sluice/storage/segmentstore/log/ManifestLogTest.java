@@ -91,6 +91,16 @@ class ManifestLogTest {
   }
 
   @Test
+  void writesFewCheckpointsForWriterThatKeepsItsOwnVersion() {
+    ManifestLog<List<Integer>, Integer> log = openLog();
+    Versioned<List<Integer>> base = log.getCached();
+    for (int delta = 0; delta < 80; delta++) {
+      base = log.tryCommit(base, delta);
+    }
+    assertThat(store.listObjects("log/c")).hasSize(10);
+  }
+
+  @Test
   void reportsDamageInsteadOfShorterOrOtherHistory() {
     ManifestLog<List<Integer>, Integer> log = appendDeltas(1);
     byte[] record = store.getObjects().get(FIRST_DELTA);
