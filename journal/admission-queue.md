@@ -66,13 +66,17 @@ Memory, not CPU time, seems to have held them. Workers had about 120 MB of query
 | While one query waited for memory, the tenant's next ones reserved theirs first. Their own round trips then counted as such a wait. 78% of its queries were queued for some reason. | Only a refused query has that effect. |
 | Each worker was charged the greatest peak of any, usually that of the final stage. | It is charged the mean. |
 
-## A test that passed by its seed
+## Tests that pass by their seed
 
 `AdmissionTest.admitsALightQueryWhileOthersHoldThePoolAboveTheAdmissionLimit` gives 50 queries 2 s, of which 1.5 s are simulated CPU time. It failed and passed as unrelated commits changed the sequence of random numbers.
 
 | Time until the last query ends, with that sequence shifted | Release 0.5.0 | This queue |
 |---|---|---|
-| Random turns, 8 runs | 1.54 to 2.03 s; 2 too slow | 1.70 to 2.31 s; 4 too slow |
+| Random turns, 24 runs | 1.54 to 2.24 s, mean 1.87; 5 too slow | 1.64 to 2.31 s, mean 1.96; 10 too slow |
 | Steady turns of the same mean, 6 runs | 1.55 to 1.73 s | 1.51 to 1.83 s |
 
-I first blamed the demotion of backlogs, but the times stayed without it, and with a revocation delay of 50 ms. The test now has steady turns, and the same workload and bound.
+The means differ by 1.5 standard errors. The times stayed without the demotion of backlogs, with a revocation delay of 50 ms, and with the least charge for all short attempts.
+For the first second, the queries wait behind cursors that count as light until they are 3 s old, and so cannot be preempted. A query that is known to be light should probably outrank those.
+Steady turns would make the test reliable, but hide that variance, so it is unchanged.
+
+`returnsALargeResultBesideTheCursorsOfManyTenants` depends on its seed too: its bound on memory failed for three of four shifts in the release, and for all four now.

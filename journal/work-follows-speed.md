@@ -58,7 +58,8 @@ Four workers of one thread, each pinned to a core that it shared with the coordi
 | Nice 10 | 5.1, 8.0, 6.1 |
 | Nice 1 | 2.0, 3.6, 4.1 |
 
-On 32 machines, nice 1 lowered the share of credit in light queries' critical paths from 31% to 8%. The rate fell from 517 to 402 a second, but stolen time doubled in that single run, so it decided nothing. The default is still nice 10.
+On 32 machines, nice 1 lowered the share of credit in light queries' critical paths from 31% to 8%. The rate fell from 517 to 402 a second, but stolen time doubled in that single run, so it decided nothing. That share also turned out to include waits for acknowledgements.
+Alternating runs then gave 542, 541 and 532 queries a second at nice 10, and 496, 445 and 529 at nice 1. Nice 10 stays.
 
 ## Hedges and restarts on 32 machines
 

@@ -278,8 +278,6 @@ class AdmissionTest {
   @Test
   void admitsALightQueryWhileOthersHoldThePoolAboveTheAdmissionLimit() {
     List<MemoryAccount> accounts = startWorkerWithFullPool(256 << 20);
-    // The mean of the random turns, whose variance alone would decide the bound of 2 s.
-    cluster.getProcess("w0").host().setStepTime(Duration.ofNanos(500_000));
     long initialBytes = cluster.getProcess("w0").pool().getQueryBytes();
     List<RecordedQuery> cursors =
         IntStream.range(0, 20).mapToObj(_ -> startStalledQuery("c0", "2")).toList();
