@@ -22,7 +22,7 @@ Rows that arrive flat are encoded too, so that one sender does not turn a consum
 
 ## Results
 
-The two queries cover 0.8 to 3.3 million rows. Four workers of two threads, the coordinator and the clients shared four cores, with reuse off. Each figure is one run of 10 to 15 s, and the runs of the two builds were not alternated. Answers were not checked in them.
+The two queries cover 0.8 to 3.3 million rows. Four workers of two threads, the coordinator and the clients shared four cores, with reuse off. Each figure is one run of 10 to 15 s, and the runs of the two builds were not alternated. Answers were not checked in them; in a later run, 12 sampled answers equaled DuckDB's.
 
 | | Release 0.5.0, 4 clients | After, 8 clients |
 |---|---|---|

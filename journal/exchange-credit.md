@@ -33,6 +33,8 @@ The credit that light queries waited for was at least in part the acknowledgemen
 
 A sender also keeps a slow receiver's frames beyond its buffer, which covers pauses. [Deadlocks](../docs/deadlocks.md#credit) has the rules.
 
+In one run on 32 machines, the three heavy queries then took 26, 22 and 21 s instead of 85, 52 and 59, with `heavy_page_reach` at 35 MB/s a machine. That build also had the segment store and the new admission, so the gain is not the exchange's alone.
+
 | Rejected | Why |
 |---|---|
 | A window from a measured rate and round trip | It needs clocks and pings. Doubling on a stall reaches the same size, and only where the consumer is idle. |

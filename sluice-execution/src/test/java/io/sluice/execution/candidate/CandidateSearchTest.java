@@ -62,16 +62,22 @@ class CandidateSearchTest {
       assertThat(listTopGroups(keptStates, limit, nullsFirst))
           .as("seed=%d", seed)
           .isEqualTo(listTopGroups(states, limit, nullsFirst));
+      if (amounts == Amounts.OVERFLOWING) {
+        assertThat(keptStates)
+            .containsAll(
+                states.stream().filter(state -> state.get(2).toLong() > 1L << 62).toList());
+      }
       if (amounts == Amounts.SKEWED) {
         assertThat(keptStates).hasSizeLessThan(ROW_COUNT / 4);
       }
     }
     switch (amounts) {
-      case SKEWED, SOME_EMPTY ->
+      // A total that overflows saturates, so the other buckets keep their bounds.
+      case SKEWED, SOME_EMPTY, OVERFLOWING ->
           assertThat(FastPath.DISCARDED_PARTIAL_STATES.getUseCount()).isGreaterThan(discardCount);
       case ONE_NEGATIVE, ONE_CARRY ->
           assertThat(FastPath.UNBOUNDED_CANDIDATES.getUseCount()).isGreaterThan(unboundedCount);
-      case EQUAL, ZERO, OVERFLOWING -> {}
+      case EQUAL, ZERO -> {}
     }
   }
 
