@@ -86,6 +86,7 @@ Each file records one decision: its problem, the options with their figures, and
 - [Optimizer: plans for shapes, from footer statistics](optimizer.md)
 - [Overload](overload.md)
 - [The page cache of the segment store](page-cache.md)
+- [Reading from the segment store](segment-store-reads.md)
 - [Commits, scheduling and garbage in the segment store](segment-store-maintenance.md)
 - [Paged reads from the disk tier](paged-reads.md)
 - [Parallelism that follows idle threads](elastic-parallelism.md)
