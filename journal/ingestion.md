@@ -81,3 +81,23 @@ No power was cut. Instead, `strace` recorded two nodes that both got each of 89 
 synced directory entries as durable. Each of 95 commits was linked after its files were durable, each of 178 replies followed a durable
 version with its rows, and none of 497 deletions hit a file of the durable version or a later one. Removing any of four kinds of
 `fsync` from the trace made the replay fail.
+
+## Speed
+
+One coordinator (`--threads 1 --memory 2GB`) on a local directory takes the dashboard's events as JSON Lines, 340 bytes a row, from 8 clients
+in keyed batches of 10,000. All its threads are on one core, so the figures include compaction, refreshes, the collector and the compiler.
+The machine's other cores were saturated (load 45 to 90), and the versions were not run alternately, so the steps are only indications.
+
+| Version | Rows a second |
+|---|---|
+| Each row written across all columns from its chunk, ZSTD; warmed up on the one core | 68,000 and 71,000 |
+| Columns gathered and written in blocks, JSON names matched by position; warmed up on the one core | 47,000 and 33,000, with a sweep every 20 s |
+| The same, warmed up on three cores | 98,000, 72,000 and 88,000 |
+| Snappy for appends, where ZSTD had taken a quarter of a commit; warmed up on three cores | 115,000, 104,000 and 104,000 |
+
+A process that starts on one core stays below 50,000 for its first half minute. At 20,000 rows a second on three cores, a probe's row was
+in the same coordinator's queries after 0.27 s at the median and 0.62 s at p99 (106 probes), and after up to 5.7 s in the first 35 s
+of the process. S3, a second coordinator, and an hour of commits were not measured.
+
+A node of 128 MB without `--ingest` loads two classes of the module. Its resident memory (120 to 122 MB) and the CPU time of its start
+are the same with and without the two new libraries.
