@@ -43,6 +43,7 @@ The first run with 64 partitions had 24% of idle cores; by CPU time the ratios a
 | Network threads | 8 |
 
 A stream carries about 100,000 rows and 17,000 entries here, so entries are still a large part. Two later changes, which allocate less and gather by column, are not in these figures.
+Three alternated pairs with them, at a load average of 50 to 70, gave ratios of 90, 39 and 64%, which decide nothing.
 
 ## What went wrong
 
