@@ -5,6 +5,7 @@ Each file records one decision: its problem, the options with their figures, and
 - [A budget for planning](planning-budget.md)
 - [Heartbeats that wait for nothing, and snapshots that change incrementally](liveness.md)
 - [Where the time goes in release 0.5.0](scale-of-release-0.5.md)
+- [Where the time goes on 32 machines, with the segment store](scale-with-segment-store.md)
 - [A cache that new files do not invalidate](file-groups.md)
 - [A cache that survives a new column and a new coordinator](schema-changes.md)
 - [A catalog of a million files](catalog-scale.md)
